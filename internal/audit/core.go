@@ -100,10 +100,13 @@ type TicketsFetched struct {
 
 // Ticket admits one Sample.
 type Ticket struct {
-	// Credential is opaque to the Core and not nil: the driver's subscriber key, signed ticket and route.
+	// Credential is opaque to the Core and not nil: the driver's subscriber key and route.
 	Credential any
-	// Controls are up to three other relays of the stream.
-	Controls []protocol.RelayID
+	// Series has the tickets of a ticket.Series, in the order in which the sample shows them to its target.
+	Series []*apiv1.Ticket
+	// Controls are up to three other relays of the stream. Each is shown the one of ControlTickets that names it, or else the last of Series.
+	Controls       []protocol.RelayID
+	ControlTickets []*apiv1.Ticket
 }
 
 // SampleEnded answers RunSample, once Sample.IsDone.

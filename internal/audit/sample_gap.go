@@ -8,7 +8,7 @@ import (
 )
 
 // declaredGap is the longest run of messages that the sampled relay declared lost. A publisher may have discarded them,
-// so a sample's declared loss counts only if a control can repair one of them, chosen at random.
+// so a sample's declared loss counts only if a control can send one of them, chosen at random.
 type declaredGap struct {
 	after      protocol.Sequence
 	count      uint64
@@ -41,22 +41,30 @@ func (s *Sample) completeSample(now time.Time) []LinkAction {
 	case g.controlCount == len(s.Ticket.Controls):
 		s.loss[measureAnchored][classDeclared], s.loss[measureOpening][classDeclared], s.endedAt = 0, 0, now
 	default:
-		g.control = s.openLink(now, s.Ticket.Controls[g.controlCount], subscribercore.Mode{Start: subscribercore.StartRepairOnly})
+		control, mode := s.Ticket.Controls[g.controlCount], subscribercore.Mode{Start: subscribercore.StartRepairOnly}
+		if s.selectTicket(control).GetBatchLimit() > 0 { // A limited ticket has no repairs, and its limit bounds the backlog.
+			mode = subscribercore.Mode{Start: subscribercore.StartAfter, After: s.getTestedGapStart()}
+		}
+		g.control = s.openLink(now, control, mode)
 		g.controlCount, s.wakeAt = g.controlCount+1, now.Add(subscribercore.DefaultConnectTimeout)
 	}
 	return s.actions
 }
 
+// getTestedGapStart returns the sequence before the message that a control must send.
+func (s *Sample) getTestedGapStart() protocol.Sequence {
+	return s.gap.after + protocol.Sequence(uint64(s.openedAt.UnixMicro())%s.gap.count)
+}
+
 func (s *Sample) observeGapControl(now time.Time, event subscribercore.LinkEvent) {
-	g := &s.gap
-	after := g.after + protocol.Sequence(uint64(s.openedAt.UnixMicro())%g.count)
+	g, after := &s.gap, s.getTestedGapStart()
 	switch event.Kind {
 	case subscribercore.LinkAck:
-		if g.control.fedAt.IsZero() {
+		if g.control.fedAt.IsZero() && !g.control.isLive {
 			g.control.fedAt = now
 			s.sendRequest(&g.control, RepairLink, subscribercore.Mode{After: after})
 		}
-	case subscribercore.LinkRepairData:
+	case subscribercore.LinkRepairData, subscribercore.LinkFrame:
 		s.meter.addMessages(float64(event.Header.MessageCount))
 		if s.closeLink(now, &g.control); event.Header.FirstSequence <= after+1 && after < event.Header.GetHead() {
 			g.count = 0

@@ -3,6 +3,7 @@ package audit
 import (
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -19,7 +20,7 @@ type LinkID int
 type LinkActionKind uint8
 
 const (
-	// OpenLink dials Relay and subscribes in Mode, with the sample's ticket and transport, or over TLS for a control
+	// OpenLink dials Relay and subscribes in Mode, with Ticket and the sample's transport, or over TLS for a control
 	// without a WebSocket URL. The driver reports any failure as subscribercore.LinkClosed.
 	OpenLink LinkActionKind = iota
 	// SetLinkMode sends SetMode with Mode.
@@ -28,6 +29,8 @@ const (
 	PingLink
 	// RepairLink sends a Repair for the one message after Mode.After.
 	RepairLink
+	// RenewLinkTicket sends a Renew with Ticket.
+	RenewLinkTicket
 	// CloseLink closes the connection. The Sample ignores its later events.
 	CloseLink
 	// ReportProgress passes Sample.TakeProgress to the Core. It concerns no link.
@@ -41,6 +44,8 @@ type LinkAction struct {
 	// Relay is the sample's target or one of its ticket's controls.
 	Relay protocol.RelayID
 	Mode  subscribercore.Mode
+	// Ticket is the one that the link shows from this action on.
+	Ticket *apiv1.Ticket
 }
 
 // link is one connection of a Sample. The zero value is no connection.
@@ -77,7 +82,7 @@ func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscriber
 }
 
 func (s *Sample) sendRequest(l *link, kind LinkActionKind, mode subscribercore.Mode) {
-	s.actions = append(s.actions, LinkAction{Kind: kind, Link: l.id, Relay: l.relay, Mode: mode})
+	s.actions = append(s.actions, LinkAction{Kind: kind, Link: l.id, Relay: l.relay, Mode: mode, Ticket: s.selectTicket(l.relay)})
 	s.meter.addMessages(exchangeMessages)
 }
 

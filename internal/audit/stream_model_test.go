@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
@@ -89,6 +90,8 @@ type modelRelay struct {
 	lateDelay                       time.Duration
 	// skipRate applies from skipsFrom on.
 	skipsFrom time.Duration
+	// declaresSkips makes it send a Gap for each skipped batch.
+	declaresSkips bool
 }
 
 func (r modelRelay) getArrivalTime(stream modelStream, index int) time.Duration {
@@ -144,6 +147,8 @@ type sampleModel struct {
 	stream          modelStream
 	target, control modelRelay
 	random          *rand.Rand
+	// tickets are those of runCustomWindow. The zero value has no limit.
+	tickets Ticket
 	// failsLookup, when set, decides for each dial of the target whether it has no route.
 	failsLookup func(at time.Duration) bool
 	// handleProgress may be nil.
@@ -152,6 +157,8 @@ type sampleModel struct {
 	sample    *Sample
 	isRefused bool
 	feeds     map[LinkID]*modelFeed
+	// sentCounts has the batches that each relay has sent for the sample's key.
+	sentCounts map[protocol.RelayID]uint32
 }
 
 type modelFeed struct {
@@ -159,6 +166,9 @@ type modelFeed struct {
 	relay modelRelay
 	// frameIndex is the last frame that the relay has sent or skipped.
 	frameIndex int
+	// request has the last ticket that the link has shown. isPaused is true while the feed waits for the next.
+	request  LinkAction
+	isPaused bool
 }
 
 // runWindow runs a fresh sample of 8 s on a stream that declares declaredRate.
@@ -167,16 +177,17 @@ func (m sampleModel) runWindow(declaredRate uint32, isPaired bool) *Sample {
 }
 
 func (m sampleModel) runCustomWindow(planned window, declaredRate uint32) *Sample {
-	m.random = rand.New(rand.NewPCG(1, 2))
+	m.random, m.tickets.Controls = rand.New(rand.NewPCG(1, 2)), modelControls
 	return m.runSample(&Sample{
 		meter:  sampleMeter{funds: newBudget(testCapacity)},
-		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls}, window: planned,
+		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: m.tickets, window: planned,
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline, DeclaredRate: declaredRate},
 	})
 }
 
 func (m *sampleModel) runSample(sample *Sample) *Sample {
 	m.sample, m.feeds, m.isRefused = sample, map[LinkID]*modelFeed{}, m.random.Float64() < m.target.refusalRate
+	m.sentCounts = map[protocol.RelayID]uint32{}
 	tick := func() { m.executeActions(sample.Tick(m.getTime())) }
 	for tick(); !sample.IsDone(); {
 		m.runNextEvent(sample.GetWakeTime(), tick)
@@ -194,7 +205,7 @@ func (m *sampleModel) executeActions(actions []LinkAction) {
 		case CloseLink:
 			delete(m.feeds, action.Link)
 		case OpenLink:
-			if m.feeds[action.Link] = (&modelFeed{id: action.Link, relay: m.control}); action.Relay == scriptedTarget {
+			if m.feeds[action.Link] = (&modelFeed{id: action.Link, relay: m.control, request: action}); action.Relay == scriptedTarget {
 				m.feeds[action.Link].relay = m.target
 			}
 			acceptedAt := m.now + 3*modelRoundTrip + m.feeds[action.Link].relay.handshakeDelay
@@ -263,7 +274,16 @@ func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 			return
 		}
 		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkPong, Head: m.stream.getHeader(feed.frameIndex).GetHead()})
+	case RenewLinkTicket:
+		if feed.request = request; feed.isPaused {
+			feed.isPaused = false
+			m.scheduleFrame(feed)
+		}
 	case RepairLink:
+		if feed.request.Ticket.GetBatchLimit() > 0 {
+			m.closeFeed(feed)
+			return
+		}
 		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkRepairData, Header: m.stream.getHeader(requested)})
 	default:
 		if feed.frameIndex = latest; request.Mode.Start == subscribercore.StartAfter {
@@ -286,10 +306,19 @@ func (m *sampleModel) scheduleFrame(feed *modelFeed) {
 		at += feed.relay.lateDelay
 	}
 	m.scheduleFeedEvent(feed, max(at, m.now), func(feed *modelFeed) {
+		relay, shown := feed.request.Relay, feed.request.Ticket
+		if limit := ticket.GetBatchLimitAt(uint32(relay), shown.GetRelayId(), shown.GetBatchLimit()); limit > 0 && header.MessageCount > 0 {
+			if feed.isPaused = m.sentCounts[relay] >= limit; feed.isPaused {
+				return
+			}
+			m.sentCounts[relay]++
+		}
 		feed.frameIndex = index
 		_, isSkipped := findRange(feed.relay.skips, m.stream.getPublishTime(index))
 		if header.MessageCount == 0 || !isSkipped && (m.random.Float64() >= feed.relay.skipRate || m.now < feed.relay.skipsFrom) {
 			m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkFrame, Header: header})
+		} else if feed.relay.declaresSkips {
+			m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkGap, After: header.Previous, Until: header.GetHead()})
 		}
 		m.scheduleFrame(feed)
 	})

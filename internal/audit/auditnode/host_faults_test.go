@@ -83,7 +83,7 @@ func TestHandshakeFailureOfTheAuditorsHostDoesNotCount(t *testing.T) {
 // newPeerSample returns the first sample that a peer opens of relay 1, with relay 2 as its control.
 func newPeerSample() *audit.Sample {
 	nodeKey, now := identity.GenerateKey().Public().Bytes(), time.Now()
-	held := &credential{key: identity.GenerateKey(), tickets: []*apiv1.Ticket{{}}, route: &apiv1.StreamRoute{
+	held := &credential{key: identity.GenerateKey(), route: &apiv1.StreamRoute{
 		Relays: []*apiv1.RelayEndpoint{{RelayId: 2, NodeKey: nodeKey, Address: "127.0.0.1:2"}},
 	}}
 	peer := audit.NewPeer(audit.Config{EpochLength: testEpochLength, Self: 3, Random: rand.New(rand.NewPCG(1, 2))})
@@ -99,7 +99,7 @@ func newPeerSample() *audit.Sample {
 					Streams: []*apiv1.AuditStream{{MessagesPerEpoch: 600, SubscriberCount: 1, DeadlineMs: 2000}},
 				}})
 			case audit.FetchTickets:
-				events = append(events, audit.TicketsFetched{Request: action, Tickets: []audit.Ticket{{Credential: held, Controls: []protocol.RelayID{2}}}})
+				events = append(events, audit.TicketsFetched{Request: action, Tickets: []audit.Ticket{{Credential: held, Series: []*apiv1.Ticket{{}}, Controls: []protocol.RelayID{2}}}})
 			case audit.RunSample:
 				return action.Sample
 			}

@@ -20,15 +20,19 @@ type sampleRun struct {
 	auditor    *auditor
 	sample     *audit.Sample
 	credential *credential
-	tickets    *sampleTickets
-	targetLink *relaylink.Link
 	verifier   *wire.Verifier
 	clock      sampleClock
-	links      map[audit.LinkID]*relaylink.Link
+	links      map[audit.LinkID]sampleLink
 	events     chan linkEvent
 	sendEvent  eventSender
 	// pendingLookupCount counts the dials of the target that wait for a name server.
 	pendingLookupCount atomic.Int32
+}
+
+type sampleLink struct {
+	*relaylink.Link
+	// ticket is the one that the link last showed. Its goroutine reads it.
+	ticket *atomic.Pointer[apiv1.Ticket]
 }
 
 type linkEvent struct {
@@ -58,9 +62,12 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
-		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent), sendEvent: sendEvent,
+		links:    map[audit.LinkID]sampleLink{}, events: make(chan linkEvent), sendEvent: sendEvent,
 	}
-	run.tickets = newSampleTickets(held, ticket.NewStream(a.Client.NetworkID(), held.route), a.Key, a.epochLength, a.View.Now())
+	renewer := newTicketRenewer(held, ticket.NewStream(a.Client.NetworkID(), held.route), a.Key, a.epochLength)
+	if renewer.renewals != nil {
+		sample.Ticket.Series = renewer.signChain(a.View.Now())
+	}
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
@@ -72,30 +79,13 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 				continue
 			}
 			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
-			switch {
-			case !event.isTarget || sample.IsDone():
-			case event.Kind == subscribercore.LinkAck && run.tickets.isUsedUpBy(event.Header):
-				run.executeActions(ctx, sample.AwaitClose(run.clock.latest))
-			case run.tickets.observeHeader(event.Header):
-				run.showNextTicket(ctx)
-			}
-		case <-run.tickets.renewals:
-			run.tickets.renewTicket(a.View.Now())
-			run.showNextTicket(ctx)
+		case <-renewer.renewals:
+			run.executeActions(ctx, sample.ReplaceTickets(renewer.signRenewal(a.View.Now())))
 		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
 			run.executeActions(ctx, sample.Tick(run.clock.advanceTime(sample.GetWakeTime())))
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-func (r *sampleRun) showNextTicket(ctx context.Context) {
-	if next := r.tickets.getTicket(true); next != nil {
-		r.targetLink.RenewTicket(next)
-		r.auditor.meter.addMessages(kindSubscription, 1)
-	} else {
-		r.executeActions(ctx, r.sample.EndEarly(r.clock.latest))
 	}
 }
 
@@ -112,9 +102,12 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 	for _, action := range actions {
 		switch action.Kind {
 		case audit.OpenLink:
-			if r.links[action.Link] = r.openLink(ctx, action); uint32(action.Relay) == r.sample.Target.GetRelayId() {
-				r.targetLink = r.links[action.Link]
-			}
+			r.links[action.Link] = r.openLink(ctx, action)
+		case audit.RenewLinkTicket:
+			r.links[action.Link].ticket.Store(action.Ticket)
+			r.links[action.Link].RenewTicket(action.Ticket)
+			r.auditor.meter.addMessages(kindSubscription, 1)
+			continue
 		case audit.ReportProgress:
 			r.sendEvent(ctx, r.sample.TakeProgress(r.clock.latest))
 			continue
@@ -125,7 +118,7 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 		case audit.RepairLink:
 			r.links[action.Link].RequestRepair(action.Mode.After, action.Mode.After+1)
 		case audit.CloseLink:
-			if r.links[action.Link] == r.targetLink && r.pendingLookupCount.Load() > 0 { // The sample's timeout preceded the resolver's.
+			if uint32(action.Relay) == r.sample.Target.GetRelayId() && r.pendingLookupCount.Load() > 0 { // The sample's timeout preceded the resolver's.
 				r.sample.LacksRoute = true
 			}
 			r.links[action.Link].Close()
@@ -136,7 +129,7 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 	}
 }
 
-func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *relaylink.Link {
+func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) sampleLink {
 	relay, verifier, network := r.sample.Target, r.verifier, r.auditor.Client.NetworkID()
 	for _, control := range r.credential.route.GetRelays() {
 		if control.GetRelayId() == uint32(action.Relay) {
@@ -150,9 +143,11 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 	if isTarget {
 		ctx = transport.CountPendingLookups(ctx, &r.pendingLookupCount)
 	}
-	return relaylink.Open(ctx, relaylink.Config{
+	opened := sampleLink{ticket: new(atomic.Pointer[apiv1.Ticket])}
+	opened.ticket.Store(action.Ticket)
+	opened.Link = relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,
-		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier,
+		Key: r.credential.key, Ticket: action.Ticket, Mode: action.Mode, Verifier: verifier,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead()))
 			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
@@ -168,10 +163,11 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 		},
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt {
 			limiter.waitAfterFrame(ctx, subscribercore.LinkEvent{})
-			receipt.Ticket = r.tickets.getTicket(isTarget)
+			receipt.Ticket = opened.ticket.Load()
 			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.auditor.View.Now().UnixMilli(), time.Since(openedAt).Milliseconds()
 			ticket.NewStream(network, r.credential.route).SignReceipt(r.credential.key, receipt)
 			return receipt
 		},
 	})
+	return opened
 }

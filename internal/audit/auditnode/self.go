@@ -37,7 +37,7 @@ func (a *auditor) issueSelfTickets(orders []audit.TicketOrder) []audit.Ticket {
 		if route := a.View.GetSnapshot().Routes[protocol.StreamID(order.Stream.GetStreamId())]; route != nil {
 			key := identity.GenerateKey()
 			issued := ticket.NewStream(a.Client.NetworkID(), route).IssueSelf(a.Key, key.Public(), expiry)
-			tickets[index].Credential = &credential{key: key, tickets: []*apiv1.Ticket{issued}, route: route}
+			tickets[index] = audit.Ticket{Credential: &credential{key: key, route: route}, Series: []*apiv1.Ticket{issued}}
 		}
 	}
 	return tickets

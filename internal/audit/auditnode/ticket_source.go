@@ -26,12 +26,12 @@ type TicketIssuer func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1
 
 // credential is the audit.Ticket.Credential of this driver.
 type credential struct {
-	streamID   uint32
-	isBackup   bool
-	batchCount uint32
-	key        identity.PrivateKey
-	// tickets are those of a ticket.Series.
-	tickets []*apiv1.Ticket
+	streamID           uint32
+	isBackup, isPaired bool
+	batchCount         uint32
+	key                identity.PrivateKey
+	// tickets and controlTickets are the Series and the ControlTickets of the audit.Ticket.
+	tickets, controlTickets []*apiv1.Ticket
 	// lifetime is that of the tickets when they arrived, if the auditor can sign them itself, and otherwise 0.
 	lifetime time.Duration
 	// route has the control relays.
@@ -62,7 +62,7 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	credentials := make([]*credential, len(fetch.Orders))
 	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
 	for index, order := range fetch.Orders {
-		credentials[index] = &credential{streamID: order.Stream.GetStreamId(), key: identity.GenerateKey(), isBackup: order.IsBackup, batchCount: order.GetBatchCount()}
+		credentials[index] = &credential{streamID: order.Stream.GetStreamId(), key: identity.GenerateKey(), isBackup: order.IsBackup, isPaired: order.IsPaired(), batchCount: order.GetBatchCount()}
 		if s.isSponsor(order.Stream) {
 			credentials[index].batchCount = math.MaxUint32
 		}
@@ -77,7 +77,8 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	tickets := make([]audit.Ticket, len(credentials))
 	for index, filled := range credentials {
 		if len(filled.tickets) > 0 {
-			if tickets[index].Credential = filled; s.isSponsor(fetch.Orders[index].Stream) {
+			tickets[index] = audit.Ticket{Credential: filled, Series: filled.tickets, ControlTickets: filled.controlTickets}
+			if s.isSponsor(fetch.Orders[index].Stream) {
 				filled.lifetime = time.UnixMilli(filled.tickets[0].GetExpiresAtMs()).Sub(s.auditor.View.Now())
 			}
 			for _, control := range filled.route.GetRelays() {
@@ -99,11 +100,12 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 	var groups [][]*credential // Parallel to request.Orders.
 	for _, unsigned := range credentials {
 		index := slices.IndexFunc(groups, func(group []*credential) bool {
-			return group[0].streamID == unsigned.streamID && group[0].isBackup == unsigned.isBackup && group[0].batchCount == unsigned.batchCount
+			return group[0].streamID == unsigned.streamID && group[0].isBackup == unsigned.isBackup && group[0].isPaired == unsigned.isPaired &&
+				group[0].batchCount == unsigned.batchCount
 		})
 		if index < 0 {
 			index, groups = len(groups), append(groups, nil)
-			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: unsigned.streamID, Backup: unsigned.isBackup, BatchCount: unsigned.batchCount})
+			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: unsigned.streamID, Backup: unsigned.isBackup, BatchCount: unsigned.batchCount, IsPaired: unsigned.isPaired})
 		}
 		groups[index] = append(groups[index], unsigned)
 		request.Orders[index].SubscriberKeys = append(request.Orders[index].SubscriberKeys, unsigned.key.Public().Bytes())
@@ -115,14 +117,14 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 	}
 	for groupIndex, batch := range response.GetBatches() {
 		for _, unsigned := range groups[groupIndex] {
-			for _, issued := range batch.GetTickets() {
-				if bytes.Equal(issued.GetSubscriberKey(), unsigned.key.Public().Bytes()) {
-					unsigned.tickets = append(unsigned.tickets, issued)
-				}
-			}
-			unsigned.route = batch.GetRoute()
+			key := unsigned.key.Public()
+			unsigned.tickets, unsigned.controlTickets, unsigned.route = selectTickets(batch.GetTickets(), key), selectTickets(batch.GetControlTickets(), key), batch.GetRoute()
 		}
 	}
+}
+
+func selectTickets(tickets []*apiv1.Ticket, subscriber identity.PublicKey) []*apiv1.Ticket {
+	return slices.DeleteFunc(slices.Clone(tickets), func(issued *apiv1.Ticket) bool { return !bytes.Equal(issued.GetSubscriberKey(), subscriber[:]) })
 }
 
 // requestTickets asks the issuer of stream, and then one of the sponsor's others.

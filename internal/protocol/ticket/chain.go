@@ -44,7 +44,8 @@ func NewTerms(slot protocol.Slot, subscriber identity.PublicKey, relay protocol.
 	return Terms{Slot: slot, Subscriber: subscriber, Relay: relay, Limits: limits, IsUnlimited: true, Expiry: expiry}
 }
 
-func (t Terms) listStages() []*apiv1.TicketStage {
+// ListStages returns the terms of each ticket of the chain, in order.
+func (t Terms) ListStages() []*apiv1.TicketStage {
 	stages := make([]*apiv1.TicketStage, 0, maxStageCount)
 	for _, limit := range t.Limits {
 		stages = append(stages, &apiv1.TicketStage{BatchLimit: limit, ExpiresAtMs: int64(t.Expiry), BestEffort: t.IsBestEffort})
@@ -122,7 +123,7 @@ func isReportRight(right *apiv1.ReportRight, ticket *apiv1.Ticket) bool {
 // IssueChain returns a ticket for each stage of terms, in the order in which the holder shows them. terms must have a
 // stage. The tickets share memory.
 func (s Stream) IssueChain(serviceKey identity.PrivateKey, terms Terms) []*apiv1.Ticket {
-	stages := terms.listStages()
+	stages := terms.ListStages()
 	if terms.RevocationTag == 0 { // It is the same in each chain of one key, as an account's is.
 		terms.RevocationTag = binary.BigEndian.Uint64(s.deriveSecret(serviceKey, terms.Subscriber[:], 0, 0))
 	}

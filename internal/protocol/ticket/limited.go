@@ -12,6 +12,15 @@ const FirstBatchLimit = 48
 // fresh sample, and half of the last twice a jury seat's whole budget.
 var batchLimits = [...]uint32{FirstBatchLimit, 192, 768, 3072}
 
+// GetBatchLimitAt returns the batches that relayID sends for a ticket with batchLimit that names namedRelayID, or 0 for no
+// limit. One batch lets any other relay of the stream be the control of an outage.
+func GetBatchLimitAt(relayID, namedRelayID, batchLimit uint32) uint32 {
+	if relayID != namedRelayID {
+		return min(batchLimit, 1)
+	}
+	return batchLimit
+}
+
 // getCoveredBatches leaves half of batchLimit for the batches that pass a renewal, or that a broken connection loses.
 func getCoveredBatches(batchLimit uint32) uint64 { return uint64(batchLimit / 2) }
 

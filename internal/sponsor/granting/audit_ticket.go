@@ -32,7 +32,9 @@ type AuditPlan struct {
 	// Route has what verifies the stream's frames, and up to three random relays other than the target.
 	Route *apiv1.StreamRoute
 	// Terms omits the RefusedCount keys that the auditor's budget does not cover.
-	Terms        []ticket.Terms
+	Terms []ticket.Terms
+	// ControlTerms are those of the tickets that name a control, for the keys of a paired order that have only limited ones.
+	ControlTerms []ticket.Terms
 	RefusedCount int
 }
 
@@ -62,13 +64,18 @@ func (p *Planner) planOrder(auditor identity.PublicKey, budget AuditBudget, orde
 	stream, isSponsor := protocol.StreamID(route.GetStreamId()), auditor == p.config.ServiceKey.Public()
 	target := protocol.RelayID(route.GetRelays()[position].GetRelayId())
 	batchLimits, isCovered := ticket.ListBatchLimits(order.GetBatchCount())
-	price := audit.GetTicketPrice(float64(p.config.Counter.GetMessagesPerEpoch(stream))/p.config.EpochLength.Seconds(), slices.Max(batchLimits))
+	plan, isUnlimited := AuditPlan{Route: p.newAuditRoute(route, target)}, isSponsor && !isCovered
+	var pairedControls []*apiv1.RelayEndpoint
+	if order.GetIsPaired() && !isUnlimited {
+		pairedControls = plan.Route.Relays[:min(len(plan.Route.Relays), audit.PairedControlCount)]
+	}
+	batchCount := slices.Max(batchLimits) + uint32(len(pairedControls))*audit.ControlBatchLimit
+	price := audit.GetTicketPrice(float64(p.config.Counter.GetMessagesPerEpoch(stream))/p.config.EpochLength.Seconds(), batchCount)
 	// Where tokens are short, so are subscribers' tickets. The sentinel renews its own with a quarter of their life left.
 	accessDuration := max(cmp.Or(p.placer.GetAccessDuration(stream), MaxTicketLifetime), 4*ticket.MinLifetime)
 	if !isSponsor { // A relay keeps a ticket for up to half an epoch, and its sample needs up to another.
 		accessDuration = max(accessDuration, p.config.EpochLength*3/2+ticket.MinLifetime)
 	}
-	plan := AuditPlan{Route: p.newAuditRoute(route, target)}
 	for _, key := range order.GetSubscriberKeys() {
 		subscriber, err := identity.NewPublicKey(key)
 		if err != nil {
@@ -79,11 +86,15 @@ func (p *Planner) planOrder(auditor identity.PublicKey, budget AuditBudget, orde
 			plan.RefusedCount++
 			continue
 		}
-		terms := ticket.Terms{Slot: slot, Subscriber: subscriber, Relay: target, Limits: batchLimits, IsUnlimited: isSponsor && !isCovered, Expiry: expiry}
+		terms := ticket.Terms{Slot: slot, Subscriber: subscriber, Relay: target, Limits: batchLimits, IsUnlimited: isUnlimited, Expiry: expiry}
 		if terms.IsUnlimited { // A subscriber's ticket names the holder of its position, also at a backup.
 			terms.Relay = audience.FindLiableRelay(route, slot, false)
 		}
 		plan.Terms = append(plan.Terms, terms)
+		for _, control := range pairedControls {
+			terms.Relay, terms.Limits = protocol.RelayID(control.GetRelayId()), []uint32{audit.ControlBatchLimit}
+			plan.ControlTerms = append(plan.ControlTerms, terms)
+		}
 	}
 	return plan, nil
 }

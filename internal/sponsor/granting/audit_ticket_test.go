@@ -1,15 +1,20 @@
 package granting
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
 )
 
 const (
@@ -62,4 +67,32 @@ func TestOnlyAPeersBudgetIsRefilled(t *testing.T) {
 	}
 	peer, seat := AuditBudget{bucketID{relay: 1}, bucketLimit{300, 150}, keys}, AuditBudget{bucketID{relay: 1, caseID: 1}, bucketLimit{120, 0}, keys}
 	require.Equal(t, []int{100, 40, 50, 0}, []int{takeAll(peer, 1000), takeAll(seat, 1000), takeAll(peer, 2000), takeAll(seat, 2000)})
+}
+
+func TestPairedOrderPaysForTicketsThatNameItsControls(t *testing.T) {
+	const seatMessages = 300
+	route := &apiv1.StreamRoute{StreamId: 1}
+	for id := range uint32(10) {
+		route.Relays = append(route.Relays, &apiv1.RelayEndpoint{RelayId: accusedID + id})
+	}
+	planOrder := func(isPaired bool) (plan AuditPlan, batchCount uint32) {
+		planner := NewPlanner(Config{ServiceKey: identity.GenerateKey(), EpochLength: time.Minute, Counter: audience.NewCounter(audience.Limits{}), Random: rand.New(rand.NewPCG(1, 2))})
+		order := &apiv1.AuditTicketOrder{StreamId: 1, IsPaired: isPaired, SubscriberKeys: slices.Repeat([][]byte{identity.GenerateKey().Public().Bytes()}, seatMessages)}
+		request := &apiv1.IssueAuditTicketsRequest{RelayId: accusedID, Orders: []*apiv1.AuditTicketOrder{order}}
+		plans, err := planner.PlanAuditTickets(Auditor{SeatBudget: newSeatBudget(t, 1, 1, seatMessages)}, request, audience.Routes{1: route}, 0)
+		require.NoError(t, err)
+		for _, terms := range slices.Concat(plans[0].Terms, plans[0].ControlTerms) {
+			require.False(t, terms.IsUnlimited)
+			batchCount += slices.Max(terms.Limits)
+		}
+		return plans[0], batchCount
+	}
+	plain, plainBatchCount := planOrder(false)
+	paired, pairedBatchCount := planOrder(true)
+	require.Empty(t, plain.ControlTerms)
+	require.Len(t, paired.ControlTerms, audit.PairedControlCount*len(paired.Terms))
+	for index, terms := range paired.ControlTerms {
+		require.EqualValues(t, paired.Route.Relays[index%audit.PairedControlCount].RelayId, terms.Relay)
+	}
+	require.Equal(t, plainBatchCount, pairedBatchCount, "a budget must buy no more batches with paired orders")
 }

@@ -90,6 +90,9 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 		for _, terms := range plan.Terms {
 			batch.Tickets = append(batch.Tickets, ticket.NewStream(i.network, plan.Route).IssueChain(i.config.ServiceKey, terms)...)
 		}
+		for _, terms := range plan.ControlTerms {
+			batch.ControlTickets = append(batch.ControlTickets, ticket.NewStream(i.network, plan.Route).IssueChain(i.config.ServiceKey, terms)...)
+		}
 		response.Batches = append(response.Batches, batch)
 		i.tickets.WithLabelValues("audit").Add(float64(len(plan.Terms)))
 		i.tickets.WithLabelValues("refused").Add(float64(plan.RefusedCount))

@@ -234,7 +234,7 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 	for index, order := range fetch.Orders {
 		subscriberID := w.random.Uint64()
 		if plan := w.planAuditTicket(sender, fetch, order, subscriberID); len(plan.Terms) > 0 {
-			fetched.Tickets[index].Credential = subscriberID
+			fetched.Tickets[index] = audit.Ticket{Credential: subscriberID, Series: listUnsignedTickets(plan.Terms), ControlTickets: listUnsignedTickets(plan.ControlTerms)}
 			for _, control := range plan.Route.Relays {
 				fetched.Tickets[index].Controls = append(fetched.Tickets[index].Controls, protocol.RelayID(control.RelayId))
 			}
@@ -243,10 +243,21 @@ func (w *world) issueTickets(caller *auditor, fetch audit.FetchTickets) audit.Ti
 	return fetched
 }
 
+func listUnsignedTickets(chains []ticket.Terms) (tickets []*apiv1.Ticket) {
+	for _, terms := range chains {
+		for _, stage := range terms.ListStages() {
+			tickets = append(tickets, &apiv1.Ticket{RelayId: uint32(terms.Relay), BatchLimit: stage.BatchLimit})
+		}
+	}
+	return tickets
+}
+
 func (w *world) planAuditTicket(sender granting.Auditor, fetch audit.FetchTickets, order audit.TicketOrder, subscriberID uint64) granting.AuditPlan {
 	var subscriberKey identity.PublicKey
 	binary.BigEndian.PutUint64(subscriberKey[:], subscriberID)
-	ordered := &apiv1.AuditTicketOrder{StreamId: order.Stream.StreamId, Backup: order.IsBackup, BatchCount: order.GetBatchCount(), SubscriberKeys: [][]byte{subscriberKey.Bytes()}}
+	ordered := &apiv1.AuditTicketOrder{
+		StreamId: order.Stream.StreamId, Backup: order.IsBackup, BatchCount: order.GetBatchCount(), IsPaired: order.IsPaired(), SubscriberKeys: [][]byte{subscriberKey.Bytes()},
+	}
 	if sender.Key == w.issuer.serviceKey {
 		ordered.BatchCount = math.MaxUint32
 	}
