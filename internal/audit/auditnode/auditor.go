@@ -43,8 +43,10 @@ type Config struct {
 	AuditDial transport.DialFunc
 	// OnMeasurement, when set, gets each result of a sentinel's sweep.
 	OnMeasurement func(protocol.StreamID, *audit.Measurement)
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// HasOtherDaemon, when set, reports whether another process with a relay's Key answers at the address of its record.
+	HasOtherDaemon func(context.Context, *apiv1.Relay) bool
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // auditor holds the connections that one process's cores share.

@@ -93,10 +93,12 @@ func (r *Relay) runCores(ctx context.Context, relayID uint32) {
 	tasks.Wait()
 }
 
-// announceRestart tells a jury that samples this relay that its process has just started.
+// announceRestart tells a jury that samples this relay that its process has just started. A jury takes one announcement,
+// so a second daemon at another address makes none.
 func (r *Relay) announceRestart(ctx context.Context) {
 	snapshot := r.auditor.View.GetSnapshot()
-	if announcement := court.NewRestartAnnouncement(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())]); announcement != nil {
+	announcement := court.NewRestartAnnouncement(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())])
+	if announcement != nil && (r.auditor.HasOtherDaemon == nil || !r.auditor.HasOtherDaemon(ctx, snapshot.Relay)) {
 		r.auditor.submitTransaction(ctx, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: announcement}})
 	}
 }

@@ -26,6 +26,8 @@ type autoMaintenance struct {
 	ledger    *client.Client
 	view      *view.View
 	isEntered prometheus.Gauge
+	// checkRegistration refuses a daemon at a former or a spare address, whose faults and recoveries are not the relay's.
+	checkRegistration func(context.Context, *apiv1.Relay) error
 }
 
 func (m *autoMaintenance) isInView() bool {
@@ -52,9 +54,20 @@ func (m *autoMaintenance) enter(ctx context.Context, cause string) bool {
 func (m *autoMaintenance) submit(ctx context.Context, isEnabled bool) error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	body := transaction.NewBody(&apiv1.SetMaintenance{RelayId: m.view.GetSnapshot().Relay.GetId(), Enabled: isEnabled, IsAutomatic: true})
-	body.ExpiresAtMs = m.view.Now().Add(ledgerTimeout).UnixMilli()
-	_, err := m.ledger.Submit(ctx, m.config.Key, body)
+	network, err := m.ledger.GetNetwork(ctx)
+	if err != nil {
+		return err
+	}
+	record, err := m.ledger.GetRelayByNodeKey(ctx, m.config.Key.Public()) // The view of a host with a lossy link may lack a move.
+	if err != nil {
+		return err
+	}
+	if err := m.checkRegistration(ctx, record); err != nil {
+		return err
+	}
+	body := transaction.NewBody(&apiv1.SetMaintenance{RelayId: record.GetId(), Enabled: isEnabled, IsAutomatic: true})
+	body.ExpiresAtMs, body.KnownChangeCount = m.view.Now().Add(ledgerTimeout).UnixMilli(), &network.GetStatus().ChangeCount
+	_, err = m.ledger.Submit(ctx, m.config.Key, body)
 	return err
 }
 

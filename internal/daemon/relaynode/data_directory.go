@@ -10,6 +10,8 @@ const (
 	viewCacheName = "ledger-view-2"
 	// firstViewCacheName is where the first release kept the view.
 	firstViewCacheName = "ledger-view"
+	// attachedAddressName holds a public address that only publishers can confirm, as text.
+	attachedAddressName = "confirmed-address"
 )
 
 // migrateViewCache returns the path of the view cache, or "" without a data directory.

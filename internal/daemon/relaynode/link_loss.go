@@ -92,13 +92,14 @@ type witness struct {
 
 // measureSharedLoss returns the loss that the paths of lossyDrawCount draws reach. The relay's link is the only part that they
 // share. A witness without a result counts as clean, so neither a partition nor a busy witness moves a relay, or keeps it away.
+// One witness never suffices, because the loss may be that of its own link.
 func measureSharedLoss(witnesses []witness, measure func(*apiv1.RelayEndpoint) (float64, bool)) float64 {
 	results := make([][]float64, len(witnesses))
 	var tests sync.WaitGroup
 	for index, drawn := range witnesses {
 		tests.Go(func() {
 			if loss, isMeasured := measure(drawn.endpoint); isMeasured {
-				results[index] = slices.Repeat([]float64{loss}, drawn.drawCount)
+				results[index] = slices.Repeat([]float64{loss}, min(drawn.drawCount, lossyDrawCount-1))
 			}
 		})
 	}

@@ -38,6 +38,7 @@ func Run(ctx context.Context, config Config) error {
 	defer node.Client.Close()
 	auditor, err := auditnode.NewRelay(auditnode.Config{
 		Key: config.Key, Client: node.Client, View: node.View, Dial: config.Dial, AuditDial: config.AuditDial, Logger: config.Logger, Metrics: config.Metrics,
+		HasOtherDaemon: node.address.hasOtherDaemon,
 	})
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	registerStandingMetrics(config.Metrics, node.View, node.CheckAddress)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if check := newSelfCheck(config, node.Client, node.View); config.ChecksItself {
+	if check := newSelfCheck(config, node.Client, node.View, node.address.checkRegistration); config.ChecksItself {
 		auditor.EnableSelfSamples(check.addSample)
 		tasks.Go(func() error { check.run(ctx); return nil })
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -13,12 +14,17 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
-const addressCheckTimeout = 5 * time.Second
+const (
+	addressCheckTimeout = 5 * time.Second
+	// takeoverCheckTimeout is well below the 5 s in which a restart must be announced.
+	takeoverCheckTimeout = time.Second
+)
 
 var (
 	errUnchecked    = errors.New("the first check is in progress")
@@ -41,16 +47,26 @@ type addressCheck struct {
 	isShared  chan struct{}
 	pathTests *semaphore.Weighted
 
-	mutex            sync.Mutex
-	confirmedAddress string
-	lastFailure      error
+	// storagePath holds attachedAddress, or is "".
+	storagePath string
+
+	mutex sync.Mutex
+	// reachedAddress is the last one at which the daemon has dialed itself, and failedAddress the last at which that failed.
+	reachedAddress, failedAddress string
+	lastFailure                   error
+	// attachedAddress is the one at which a publisher has connected. It is stored if the daemon cannot dial it, because a relay
+	// that restarts without a stream gets no publisher, and none while it is absent.
+	attachedAddress, storedAddress string
 }
 
 func newAddressCheck(config Config) *addressCheck {
-	return &addressCheck{
-		Listener: config.Listener, dial: config.Dial, logger: config.Logger, instanceID: rand.Uint64() | 1, isShared: make(chan struct{}, 1), lastFailure: errUnchecked,
-		pathTests: semaphore.NewWeighted(maxServedPathTests),
+	c := &addressCheck{
+		Listener: config.Listener, dial: config.Dial, logger: config.Logger, instanceID: rand.Uint64() | 1, isShared: make(chan struct{}, 1),
+		pathTests: semaphore.NewWeighted(maxServedPathTests), storagePath: config.getDataPath(attachedAddressName),
 	}
+	stored, _ := os.ReadFile(c.storagePath) // Without the file, a publisher confirms the address again.
+	c.attachedAddress, c.storedAddress = string(stored), string(stored)
+	return c
 }
 
 // Accept answers ProbeAddress. It takes a publisher's connection as confirmation, for a host that cannot
@@ -60,19 +76,47 @@ func (c *addressCheck) Accept() (*relay.Client, error) {
 	for ; err == nil && accepted.FirstFrame.Type() == wire.TypePing; accepted, err = c.Listener.Accept() {
 		go c.answerProbe(accepted)
 	}
-	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach && !errors.Is(c.getError(), errOtherReplica) {
-		c.recordResult(c.view.GetSnapshot().Relay.GetAddress(), nil)
+	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach {
+		c.recordAttach(c.view.GetSnapshot().Relay.GetAddress())
 	}
 	return accepted, err
 }
 
+// recordAttach ignores a publisher if the daemon can dial itself, because one with an outdated route connects at a former
+// address. The next dial must find no other daemon.
+func (c *addressCheck) recordAttach(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if address != c.attachedAddress && c.reachedAddress == "" && !errors.Is(c.lastFailure, errOtherReplica) {
+		c.attachedAddress, c.failedAddress = address, ""
+	}
+}
+
 func (c *addressCheck) confirmAddress(ctx context.Context) bool {
-	if record := c.view.GetSnapshot().Relay; c.getError() != nil {
+	if record := c.view.GetSnapshot().Relay; c.getErrorAt(record.GetAddress()) != nil {
 		if err := c.dialOwnAddress(ctx, record); ctx.Err() == nil {
 			c.recordResult(record.GetAddress(), err)
 		}
 	}
 	return c.getError() == nil
+}
+
+// checkRegistration returns nil if the address of record, which is current, is confirmed, and no other daemon has taken it over.
+func (c *addressCheck) checkRegistration(ctx context.Context, record *apiv1.Relay) error {
+	if err := c.getErrorAt(record.GetAddress()); err != nil {
+		return err
+	} else if c.hasOtherDaemon(ctx, record) {
+		return fmt.Errorf("public address %s: %w", record.GetAddress(), errOtherReplica)
+	}
+	return nil
+}
+
+// hasOtherDaemon reports whether another daemon answers at the address of record within takeoverCheckTimeout.
+func (c *addressCheck) hasOtherDaemon(ctx context.Context, record *apiv1.Relay) bool {
+	ctx, cancel := context.WithTimeout(ctx, takeoverCheckTimeout)
+	defer cancel()
+	instanceID, _ := ProbeAddress(ctx, c.dial, newEndpoint(record))
+	return instanceID != 0 && instanceID != c.instanceID
 }
 
 // answerProbe answers the first Ping with instanceID. If it has room for one more path test, it answers the later ones with
@@ -129,24 +173,37 @@ func (c *addressCheck) waitForSharedAddress(ctx context.Context) error {
 func (c *addressCheck) recordResult(address string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil || address == c.confirmedAddress {
-		c.confirmedAddress, c.lastFailure = address, errUnchecked
-		return
+	if err == nil || errors.Is(err, errOtherReplica) {
+		c.attachedAddress = ""
 	}
-	if errors.Is(c.lastFailure, errUnchecked) {
-		c.logger.Error("the public address does not lead to this relay, which is unpaid until it does; see `streamjury relay update`", "address", address, "error", err)
+	if c.lastFailure = err; err == nil {
+		c.reachedAddress, c.failedAddress = address, ""
+	} else if address != c.failedAddress {
+		if c.failedAddress = address; address != c.attachedAddress {
+			c.logger.Error("the public address does not lead to this relay, which is unpaid until it does; see `streamjury relay update`", "address", address, "error", err)
+		}
 	}
-	c.lastFailure = err
+	if c.storagePath != "" && c.attachedAddress != c.storedAddress {
+		c.storedAddress = c.attachedAddress
+		if err := durable.WriteFile(c.storagePath, []byte(c.storedAddress)); err != nil {
+			c.logger.Warn("cannot store the confirmed address", "path", c.storagePath, "error", err)
+		}
+	}
 }
 
-// getError returns nil for a node key that has not joined, because it has no address yet.
-func (c *addressCheck) getError() error {
+func (c *addressCheck) getError() error { return c.getErrorAt(c.view.GetSnapshot().Relay.GetAddress()) }
+
+// getErrorAt returns nil for a node key that has not joined, because it has no address yet.
+func (c *addressCheck) getErrorAt(address string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if address := c.view.GetSnapshot().Relay.GetAddress(); address != "" && address != c.confirmedAddress {
-		return fmt.Errorf("public address %s is not known to lead to this relay: %w", address, c.lastFailure)
+	cause := errUnchecked
+	if address == "" || address == c.reachedAddress || address == c.failedAddress && address == c.attachedAddress {
+		return nil
+	} else if address == c.failedAddress {
+		cause = c.lastFailure
 	}
-	return nil
+	return fmt.Errorf("public address %s is not known to lead to this relay: %w", address, cause)
 }
 
 // CheckAddress returns nil once the relay's public address is known to lead to this daemon.

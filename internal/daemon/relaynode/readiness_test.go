@@ -78,6 +78,13 @@ func TestPublisherConfirmsAnAddressThatTheRelayCannotDial(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	n.waitForCheck(daemon, "")
+
+	// A relay in maintenance has no stream, and so no publisher.
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.SetMaintenance{RelayId: uint32(daemon.ID), Enabled: true}))
+	opened.Close()
+	daemon.stop()
+	n.startRelay(daemon)
+	n.waitForCheck(daemon, "")
 }
 
 func TestRelayBehindALoadBalancerThatChecksReadinessConfirmsItsAddress(t *testing.T) {

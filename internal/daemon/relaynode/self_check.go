@@ -49,7 +49,7 @@ type selfCheck struct {
 	witnessEpoch uint64
 }
 
-func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *selfCheck {
+func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View, checkRegistration func(context.Context, *apiv1.Relay) error) *selfCheck {
 	addGauge := func(name, help string) prometheus.Gauge {
 		return promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{Name: "streamjury_relay_" + name, Help: help})
 	}
@@ -60,7 +60,7 @@ func newSelfCheck(config Config, ledger *client.Client, ledgerView *view.View) *
 			return measurePath(ctx, config.Dial, endpoint)
 		},
 		maintenance: &autoMaintenance{
-			config: config, ledger: ledger, view: ledgerView,
+			config: config, ledger: ledger, view: ledgerView, checkRegistration: checkRegistration,
 			isEntered: addGauge("auto_maintenance", "1 while the relay is in a maintenance that its daemon started."),
 		},
 		selfLoss: addGauge("self_loss_ratio", "Share of the recent deliveries that the relay skipped or altered, by its samples of itself."),

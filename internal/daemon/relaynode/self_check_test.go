@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/view"
@@ -47,6 +48,8 @@ type checkedRelay struct {
 	// isLossBrief makes every second check clean.
 	isLossBrief   atomic.Bool
 	pathTestCount atomic.Int32
+	// beforeSubmission, when set, is the check of the daemon's registration.
+	beforeSubmission atomic.Pointer[func() error]
 }
 
 func startCheckedRelay(t *testing.T) *checkedRelay {
@@ -82,7 +85,12 @@ func startCheckedRelay(t *testing.T) *checkedRelay {
 
 func (r *checkedRelay) startCheck() {
 	var counts segmentCounts
-	check := newSelfCheck(r.config, r.NewClient(r.config.Key), r.view)
+	check := newSelfCheck(r.config, r.NewClient(r.config.Key), r.view, func(context.Context, *apiv1.Relay) error {
+		if beforeSubmission := r.beforeSubmission.Load(); beforeSubmission != nil {
+			return (*beforeSubmission)()
+		}
+		return nil
+	})
 	check.readSegments = func() (segmentCounts, error) {
 		counts = segmentCounts{sent: counts.sent + 1000, retransmitted: counts.retransmitted + 100}
 		return counts, nil
@@ -156,9 +164,41 @@ func TestColludersWithSplitStakeNeitherMoveARelayNorKeepItAway(t *testing.T) {
 
 func TestSharedLossNeedsTenOfSixteenDraws(t *testing.T) {
 	for lossyCount, expected := range map[int]float64{lossyDrawCount - 1: 0, lossyDrawCount: 0.1} {
-		witnesses := []witness{{&apiv1.RelayEndpoint{RelayId: 1}, lossyCount}, {&apiv1.RelayEndpoint{}, witnessDrawCount - lossyCount}}
+		witnesses := []witness{{&apiv1.RelayEndpoint{RelayId: 1}, 1}, {&apiv1.RelayEndpoint{RelayId: 1}, lossyCount - 1}, {&apiv1.RelayEndpoint{}, witnessDrawCount - lossyCount}}
 		require.InDelta(t, expected, measureSharedLoss(witnesses, func(endpoint *apiv1.RelayEndpoint) (float64, bool) { return 0.1 * float64(endpoint.RelayId), true }), 0)
 	}
+}
+
+func TestOneLossyWitnessIsNoSharedLoss(t *testing.T) {
+	witnesses := []witness{{&apiv1.RelayEndpoint{RelayId: 1}, witnessDrawCount - 1}, {&apiv1.RelayEndpoint{}, 1}}
+	require.Zero(t, measureSharedLoss(witnesses, func(endpoint *apiv1.RelayEndpoint) (float64, bool) { return 0.1 * float64(endpoint.RelayId), true }))
+}
+
+func TestDaemonAtAnotherAddressNeitherStartsNorEndsAMaintenance(t *testing.T) {
+	r := startCheckedRelay(t)
+	var refusalCount atomic.Int32
+	refuse := func() error { refusalCount.Add(1); return errOtherReplica }
+	r.beforeSubmission.Store(&refuse)
+	r.firstLossyID.Store(1)
+	r.WaitUntil("two entries are refused", func() bool { return refusalCount.Load() >= 2 })
+	require.Equal(t, statusActive, r.getStatus())
+
+	r.beforeSubmission.Store(nil)
+	r.waitForEntry()
+	refusalCount.Store(0)
+	r.beforeSubmission.Store(&refuse)
+	r.firstLossyID.Store(noRelay)
+	r.WaitUntil("two returns are refused", func() bool { return refusalCount.Load() >= 2 })
+	require.Equal(t, statusMaintenance, r.getStatus())
+}
+
+func TestDelayedEntryDoesNotUndoTheOperatorsEndOfAMaintenance(t *testing.T) {
+	r := startCheckedRelay(t)
+	r.stop()
+	repair := func() error { r.setMaintenance(0, true); r.setMaintenance(0, false); return nil }
+	r.beforeSubmission.Store(&repair)
+	require.Equal(t, apiv1.RejectionCode_REJECTION_CODE_SUPERSEDED, client.GetRejectionCode(r.check.maintenance.submit(r.NewContext(), true)))
+	require.Equal(t, statusActive, r.getStatus())
 }
 
 func TestDaemonDoesNotEndAMaintenanceThatTheOperatorRepeated(t *testing.T) {
