@@ -52,6 +52,9 @@ type RelayStanding struct {
 	MayBeStopped bool
 	// IsDormant is true, under rules 3, for a suspended or leaving relay whose absence no verdict can add anything to.
 	IsDormant bool
+	// ExemptibleSinceMs is the start of the period that ListExemptPeriods adds if the relay stays silent for an epoch. It is 0 if
+	// that period omits the epoch, as always before rules 5.
+	ExemptibleSinceMs int64
 	// ResumeRound is the round from which a keepalive ends the relay's suspension.
 	ResumeRound protocol.Round
 }

@@ -68,10 +68,37 @@ func (c *rules4) isExcused(openCase *apiv1.Case, panel *apiv1.Panel, vote *apiv1
 		})
 }
 
+// excuseExemptVotes revises the votes whose downtime has become exempt since they were cast, and returns tally with that change.
+func (c *rules4) excuseExemptVotes(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) Tally {
+	for _, vote := range panel.Votes {
+		if vote.ExceedsExcusedDowntime && c.isExcused(openCase, panel, vote) {
+			vote.ExceedsExcusedDowntime = false
+			tally.ChronicallyUnavailable, tally.Unavailable = tally.ChronicallyUnavailable-int(vote.SeatCount), tally.Unavailable+int(vote.SeatCount)
+			c.markChanged(openCase)
+		}
+	}
+	return tally
+}
+
+// awaitsKeepalive reports whether too few seats eject without those whose misses no keepalive has followed yet. Only that tells a
+// further outage from a lost machine. The wait ends within an epoch, when those misses become exempt.
+func (c *rules4) awaitsKeepalive(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) bool {
+	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(openCase.AccusedId))
+	for _, vote := range panel.Votes {
+		if vote.ExceedsExcusedDowntime && accused.ExemptibleSinceMs != 0 && getVotedDowntime(panel, vote).EndedAtMs >= accused.ExemptibleSinceMs {
+			tally.ChronicallyUnavailable -= int(vote.SeatCount)
+		}
+	}
+	return tally.Guilty+tally.ChronicallyUnavailable < rules.ConfirmingSeats
+}
+
 // evaluateJury ejects as soon as it can. A confirmation waits for the remaining seats, whose votes outweigh colluders that
 // lengthen its interval. So do guilty seats, or colluders could end a jury that is about to slash by voting downtime.
 func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) {
 	openCase.SharedOutage = openCase.SharedOutage || c.overlapsSharedOutage(openCase)
+	if c.rulesVersion >= 5 {
+		tally = c.excuseExemptVotes(openCase, panel, tally)
+	}
 	majority, guiltySeats := c.getMajority(), int(c.parameters.SupermajoritySeats)
 	if panel.Kind == secondJury {
 		guiltySeats = majority
@@ -80,6 +107,11 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 		len(c.listDowntime(protocol.RelayID(openCase.AccusedId))) > 0
 	isSlashUndecided := tally.ObservedLoss < majority && tally.ObservedLoss+tally.Pending >= majority
 	switch {
+	case isRepeated && tally.Guilty < guiltySeats && !isSlashUndecided && c.awaitsKeepalive(openCase, panel, tally):
+		if panel.DeadlineRound > uint64(c.sealedRound) { // An overdue panel is evaluated in each round.
+			panel.DeadlineRound = uint64(c.sealedRound)
+			c.markChanged(openCase)
+		}
 	case (tally.Guilty >= guiltySeats || isRepeated) && !isSlashUndecided:
 		c.closeCase(openCase, selectEjection(tally, majority))
 	case tally.Innocent >= majority && panel.Kind != followUpJury:

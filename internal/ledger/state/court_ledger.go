@@ -24,15 +24,16 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		return court.RelayStanding{}, false
 	}
 	return court.RelayStanding{
-		Status:         r.Record.Status,
-		Stake:          protocol.Amount(r.Record.Stake),
-		LockedDeposits: protocol.Amount(r.Record.LockedDeposits),
-		Bond:           protocol.Amount(r.Record.Bond),
-		DepositLimit:   protocol.Amount(r.getDepositLimit()),
-		Service:        r.getService(),
-		MayBeStopped:   len(r.assignments) > 0 && l.state.isAbsentFor(r, rules.GetExcusedRestart(protocol.GetEpochLength(l.state.parameters)).Milliseconds()),
-		IsDormant:      l.state.isDormant(r),
-		ResumeRound:    protocol.Round(r.ResumeRound),
+		Status:            r.Record.Status,
+		Stake:             protocol.Amount(r.Record.Stake),
+		LockedDeposits:    protocol.Amount(r.Record.LockedDeposits),
+		Bond:              protocol.Amount(r.Record.Bond),
+		DepositLimit:      protocol.Amount(r.getDepositLimit()),
+		Service:           r.getService(),
+		MayBeStopped:      len(r.assignments) > 0 && l.state.isAbsentFor(r, rules.GetExcusedRestart(protocol.GetEpochLength(l.state.parameters)).Milliseconds()),
+		IsDormant:         l.state.isDormant(r),
+		ExemptibleSinceMs: l.state.getExemptibleSinceMs(r),
+		ResumeRound:       protocol.Round(r.ResumeRound),
 	}, true
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 
 // A relay that sends no keepalives claims no pay and is replaced, so after an epoch its absence harms nobody. Under rules 3
 // only that epoch counts toward an ejection, and the excused outage covers it. Shorter and repeated outages count in full.
+// Under rules 5 no part of a long absence counts, unless it soon follows another: the relay may have used its excused outage
+// just before it lost its machine.
 
 // getCountedAbsenceMs is at least the grace, because a running relay can be silent for longer than a very short epoch.
 func (s *State) getCountedAbsenceMs() int64 { return max(s.parameters.EpochMs, s.getGraceMs()) }
@@ -33,7 +36,18 @@ func (s *State) getOpenExemptPeriod(r *relay) *apiv1.DowntimePeriod {
 	if !s.rules.exemptsLongAbsences || s.header.TimeMs-r.HeardAtMs <= s.getCountedAbsenceMs() || r.HeardAtMs == 0 {
 		return nil
 	}
-	return &apiv1.DowntimePeriod{StartedAtMs: r.HeardAtMs + s.getCountedAbsenceMs(), EndedAtMs: math.MaxInt64}
+	return &apiv1.DowntimePeriod{StartedAtMs: cmp.Or(s.getExemptibleSinceMs(r), r.HeardAtMs+s.getCountedAbsenceMs()), EndedAtMs: math.MaxInt64}
+}
+
+// getExemptibleSinceMs returns the time from which the relay's downtime is exempt if no keepalive follows for an epoch, or 0. That
+// needs as much time since the last long absence as lies between excused outages, or a dropper could be absent for each follow-up jury.
+func (s *State) getExemptibleSinceMs(r *relay) int64 {
+	earliestMs := r.HeardAtMs - (rules.WindowEpochs-1)*s.parameters.EpochMs
+	isRecent := func(period *apiv1.DowntimePeriod) bool { return period.EndedAtMs > earliestMs }
+	if s.rules.version < 5 || r.HeardAtMs == 0 || slices.ContainsFunc(r.Court.GetExemptPeriods(), isRecent) {
+		return 0
+	}
+	return r.HeardAtMs - s.getPresenceIntervalMs() // HeardAtMs is the end of the interval in which the last keepalive arrived.
 }
 
 func (s *State) listExemptPeriods(r *relay) []*apiv1.DowntimePeriod {
