@@ -44,6 +44,9 @@ type auditModel struct {
 	dialFailureRate float64
 	// isOutageShared makes a fifth of the other relays unreachable whenever the accused is.
 	isOutageShared bool
+	// adjustRun, when set, changes the model of each sample. getEndpoint is that of sampleModel.
+	adjustRun   func(*sampleModel)
+	getEndpoint func(at time.Duration) *apiv1.RelayEndpoint
 	// observeStep, when set, is called after each step.
 	observeStep func()
 
@@ -100,7 +103,9 @@ func (m *auditModel) stepCore(event Event) {
 		case FetchTarget:
 			fetched := TargetFetched{Relay: action.Relay, Target: new(apiv1.AuditTarget)}
 			if action.Relay == scriptedTarget {
-				fetched.Target = m.getTarget()
+				if fetched.Target = m.getTarget(); m.getEndpoint != nil {
+					fetched.Target = &apiv1.AuditTarget{Relay: m.getEndpoint(m.now), Streams: fetched.Target.Streams}
+				}
 			}
 			m.sendEventAt(answeredAt, fetched)
 		case FetchTickets:
@@ -111,7 +116,10 @@ func (m *auditModel) stepCore(event Event) {
 			m.sendEventAt(answeredAt, fetched)
 		case RunSample:
 			position := m.positions[action.Sample.Stream.GetStreamId()-1]
-			run := sampleModel{stream: position.stream, target: position.relay, random: m.random}
+			run := sampleModel{stream: position.stream, target: position.relay, random: m.random, getEndpoint: m.getEndpoint}
+			if m.adjustRun != nil {
+				m.adjustRun(&run)
+			}
 			run.now, run.handleProgress = m.now, func(at time.Duration, progress SampleProgressed) { m.sendEventAt(at, progress) }
 			hasFailedLookup := m.drawFailure(m.failedLookupRate)
 			if hasFailedLookup || m.drawFailure(m.refusedSampleRate) {

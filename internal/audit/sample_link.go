@@ -35,6 +35,9 @@ const (
 	CloseLink
 	// ReportProgress passes Sample.TakeProgress to the Core. It concerns no link.
 	ReportProgress
+	// LocateTarget reads the target's endpoint from the ledger, and not from a cache, and passes it to Sample.SetEndpoint
+	// unless the ledger does not answer. It concerns no link.
+	LocateTarget
 )
 
 // LinkAction is an output of a Sample.

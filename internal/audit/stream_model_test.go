@@ -90,6 +90,8 @@ type modelRelay struct {
 	lateDelay                       time.Duration
 	// skipRate applies from skipsFrom on.
 	skipsFrom time.Duration
+	// servesResumed exempts a subscription that resumes from isSilent.
+	servesResumed bool
 	// declaresSkips makes it send a Gap for each skipped batch.
 	declaresSkips bool
 }
@@ -149,6 +151,14 @@ type sampleModel struct {
 	random          *rand.Rand
 	// tickets are those of runCustomWindow. The zero value has no limit.
 	tickets Ticket
+	// getEndpoint, when set, returns the target's endpoint on the ledger. formerTarget then answers at any other.
+	getEndpoint  func(at time.Duration) *apiv1.RelayEndpoint
+	formerTarget modelRelay
+	// ignoresLookups leaves LocateTarget unanswered.
+	ignoresLookups bool
+	// In uplinkOutages the auditor's own path loses each dial. A refusing control accepts only its first.
+	uplinkOutages   []timeRange
+	refusingControl protocol.RelayID
 	// failsLookup, when set, decides for each dial of the target whether it has no route.
 	failsLookup func(at time.Duration) bool
 	// handleProgress may be nil.
@@ -158,7 +168,7 @@ type sampleModel struct {
 	isRefused bool
 	feeds     map[LinkID]*modelFeed
 	// sentCounts has the batches that each relay has sent for the sample's key.
-	sentCounts map[protocol.RelayID]uint32
+	sentCounts, dialCounts map[protocol.RelayID]uint32
 }
 
 type modelFeed struct {
@@ -187,7 +197,7 @@ func (m sampleModel) runCustomWindow(planned window, declaredRate uint32) *Sampl
 
 func (m *sampleModel) runSample(sample *Sample) *Sample {
 	m.sample, m.feeds, m.isRefused = sample, map[LinkID]*modelFeed{}, m.random.Float64() < m.target.refusalRate
-	m.sentCounts = map[protocol.RelayID]uint32{}
+	m.sentCounts, m.dialCounts = map[protocol.RelayID]uint32{}, map[protocol.RelayID]uint32{}
 	tick := func() { m.executeActions(sample.Tick(m.getTime())) }
 	for tick(); !sample.IsDone(); {
 		m.runNextEvent(sample.GetWakeTime(), tick)
@@ -202,17 +212,32 @@ func (m *sampleModel) executeActions(actions []LinkAction) {
 			if progress := m.sample.TakeProgress(m.getTime()); m.handleProgress != nil {
 				m.handleProgress(m.now, progress)
 			}
+		case LocateTarget:
+			m.scheduleAt(m.now+modelRoundTrip, m.locateTarget)
 		case CloseLink:
 			delete(m.feeds, action.Link)
 		case OpenLink:
 			if m.feeds[action.Link] = (&modelFeed{id: action.Link, relay: m.control, request: action}); action.Relay == scriptedTarget {
 				m.feeds[action.Link].relay = m.target
+				if m.getEndpoint != nil && !isSameEndpoint(m.sample.Target, m.getEndpoint(m.now)) {
+					m.feeds[action.Link].relay = m.formerTarget
+				}
 			}
 			acceptedAt := m.now + 3*modelRoundTrip + m.feeds[action.Link].relay.handshakeDelay
 			m.scheduleFeedEvent(m.feeds[action.Link], acceptedAt, func(feed *modelFeed) { m.acceptFeed(feed, action) })
 		default:
 			m.scheduleFeedEvent(m.feeds[action.Link], m.now+modelRoundTrip, func(feed *modelFeed) { m.answerRequest(feed, action) })
 		}
+	}
+}
+
+func (m *sampleModel) locateTarget() {
+	current := m.sample.Target
+	if m.getEndpoint != nil {
+		current = m.getEndpoint(m.now)
+	}
+	if !m.ignoresLookups {
+		m.executeActions(m.sample.SetEndpoint(m.getTime(), current))
 	}
 }
 
@@ -234,7 +259,10 @@ func (m *sampleModel) closeFeed(feed *modelFeed) {
 }
 
 func (m *sampleModel) acceptFeed(feed *modelFeed, request LinkAction) {
-	if feed.relay.ignoresDials {
+	if _, isLost := findRange(m.uplinkOutages, m.now); isLost || feed.relay.ignoresDials {
+		return
+	} else if request.Relay == m.refusingControl && m.countDial(request.Relay) > 1 {
+		m.closeFeed(feed)
 		return
 	} else if request.Relay == scriptedTarget && m.failsLookup != nil && m.failsLookup(m.now) {
 		m.sample.LacksRoute = true
@@ -265,6 +293,11 @@ func (m *sampleModel) acceptFeed(feed *modelFeed, request LinkAction) {
 	m.answerRequest(feed, request)
 }
 
+func (m *sampleModel) countDial(relay protocol.RelayID) uint32 {
+	m.dialCounts[relay]++
+	return m.dialCounts[relay]
+}
+
 func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 	latest := feed.relay.findLatestFrame(m.stream, m.now)
 	requested := sort.Search(latest+1, func(index int) bool { return m.stream.getHeader(index).GetHead() > request.Mode.After })
@@ -293,7 +326,7 @@ func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 		m.sendEvent(feed, subscribercore.LinkEvent{
 			Kind: subscribercore.LinkAck, Header: m.stream.getHeader(latest), After: m.stream.getHeader(feed.frameIndex).GetHead(), IsStalled: isStalled,
 		})
-		if request.Mode.Start != subscribercore.StartRepairOnly && !feed.relay.isSilent {
+		if request.Mode.Start != subscribercore.StartRepairOnly && (!feed.relay.isSilent || feed.relay.servesResumed && request.Mode.Start == subscribercore.StartAfter) {
 			m.scheduleFrame(feed)
 		}
 	}

@@ -24,7 +24,9 @@ type sampleRun struct {
 	clock      sampleClock
 	links      map[audit.LinkID]sampleLink
 	events     chan linkEvent
-	sendEvent  eventSender
+	// endpoints has the answers to audit.LocateTarget.
+	endpoints chan *apiv1.RelayEndpoint
+	sendEvent eventSender
 	// pendingLookupCount counts the dials of the target that wait for a name server.
 	pendingLookupCount atomic.Int32
 }
@@ -62,7 +64,7 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
-		links:    map[audit.LinkID]sampleLink{}, events: make(chan linkEvent), sendEvent: sendEvent,
+		links:    map[audit.LinkID]sampleLink{}, events: make(chan linkEvent), endpoints: make(chan *apiv1.RelayEndpoint), sendEvent: sendEvent,
 	}
 	renewer := newTicketRenewer(held, ticket.NewStream(a.Client.NetworkID(), held.route), a.Key, a.epochLength)
 	if renewer.renewals != nil {
@@ -79,6 +81,8 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 				continue
 			}
 			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
+		case endpoint := <-run.endpoints:
+			run.executeActions(ctx, sample.SetEndpoint(run.clock.advanceTime(sample.GetWakeTime()), endpoint))
 		case <-renewer.renewals:
 			run.executeActions(ctx, sample.ReplaceTickets(renewer.signRenewal(a.View.Now())))
 		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
@@ -111,6 +115,9 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 		case audit.ReportProgress:
 			r.sendEvent(ctx, r.sample.TakeProgress(r.clock.latest))
 			continue
+		case audit.LocateTarget:
+			go r.locateTarget(ctx, protocol.RelayID(r.sample.Target.GetRelayId()))
+			continue
 		case audit.SetLinkMode:
 			r.links[action.Link].SetMode(action.Mode)
 		case audit.PingLink:
@@ -126,6 +133,17 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 			continue
 		}
 		r.auditor.meter.addMessages(kindSubscription, 2)
+	}
+}
+
+func (r *sampleRun) locateTarget(ctx context.Context, relay protocol.RelayID) {
+	record, err := r.auditor.Client.GetRelay(ctx, relay)
+	if err != nil {
+		return // The Core then compares the endpoint with its next target.
+	}
+	select {
+	case r.endpoints <- &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress(), WebsocketUrl: record.GetWebsocketUrl()}:
+	case <-ctx.Done():
 	}
 }
 

@@ -167,11 +167,7 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 	}
 	switch action := action.(type) {
 	case audit.FetchTarget:
-		member := w.relaysByID[action.Relay]
-		if member.target == nil {
-			member.target = w.ledger.GetAuditTarget(member.id)
-		}
-		answer(1, audit.TargetFetched{Relay: member.id, Target: member.target})
+		answer(1, audit.TargetFetched{Relay: action.Relay, Target: w.getTarget(w.relaysByID[action.Relay])})
 	case audit.FetchTickets:
 		if caller.spender == SpenderSentinel {
 			answer(0, w.issueTickets(caller, action))
@@ -211,6 +207,13 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 			w.submitAuditTransaction(caller.host.nodeKey, caller.spender, action.Body)
 		}
 	}
+}
+
+func (w *world) getTarget(member *relay) *apiv1.AuditTarget {
+	if member.target == nil {
+		member.target = w.ledger.GetAuditTarget(member.id)
+	}
+	return member.target
 }
 
 func (w *world) settleBudget(caller *auditor, request audit.SettleBudget) {

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+)
+
+var refusingRelay = modelRelay{outages: []timeRange{{0, never}}}
+
+// newMovingModel returns a relay that takes another address in each interval. former answers at its earlier ones.
+func newMovingModel(current, former modelRelay, interval time.Duration, seed int) *auditModel {
+	model := newAuditModel(newPositions(1, current), seed)
+	model.adjustRun = func(run *sampleModel) { run.formerTarget = former }
+	model.getEndpoint = func(at time.Duration) *apiv1.RelayEndpoint {
+		return &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget), Address: fmt.Sprintf("relay-%d.example:7200", at/interval)}
+	}
+	return model
+}
+
+// countFailedSamples runs a follow-up seat, and returns the most failures that it has held against the accused.
+func (m *auditModel) countFailedSamples() (failedCount uint32) {
+	m.observeStep = func() {
+		if audited := m.core.(*Juror).suspects[scriptedTarget]; audited != nil {
+			failedCount = max(failedCount, audited.countFailed())
+		}
+	}
+	m.runSeat(newJuryCase(totalHint, rules.CountingSeatMessages))
+	return failedCount
+}
+
+func TestFormerAddressCausesNoMiss(t *testing.T) {
+	for name, test := range map[string]struct {
+		former   modelRelay
+		interval time.Duration
+	}{
+		"closed port":   {refusingRelay, testEpochLength / 5},
+		"silent host":   {modelRelay{ignoresDials: true}, testEpochLength / 5},
+		"silent daemon": {modelRelay{isSilent: true}, testEpochLength * 2 / 3},
+	} {
+		for seed := range 10 {
+			require.Zero(t, newMovingModel(modelRelay{}, test.former, test.interval, seed).countFailedSamples(), "%s, seed %d", name, seed)
+
+			unanswered := newMovingModel(modelRelay{}, test.former, test.interval, seed)
+			unanswered.adjustRun = func(run *sampleModel) { run.formerTarget, run.ignoresLookups = test.former, true }
+			require.Zero(t, unanswered.countFailedSamples(), "%s without an answer to LocateTarget, seed %d", name, seed)
+		}
+	}
+}
+
+func TestDropperGainsNothingByRotatingItsAddress(t *testing.T) {
+	for name, dropper := range map[string]modelRelay{
+		"refusal":                  {refusalRate: 0.3},
+		"outage":                   refusingRelay,
+		"silence until it resumes": {isSilent: true, servesResumed: true},
+		"lateness":                 newDelayedRelay(3 * modelDeadline),
+	} {
+		for seed := range 10 {
+			_, isAdverse := newMovingModel(dropper, dropper, time.Second, seed).runSeat(newJuryCase(totalHint, rules.CountingSeatMessages))
+			require.True(t, isAdverse, "%s, seed %d", name, seed)
+		}
+	}
+}
