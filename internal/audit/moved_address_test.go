@@ -54,14 +54,17 @@ func TestFormerAddressCausesNoMiss(t *testing.T) {
 }
 
 func TestDropperGainsNothingByRotatingItsAddress(t *testing.T) {
-	for name, dropper := range map[string]modelRelay{
-		"refusal":                  {refusalRate: 0.3},
-		"outage":                   refusingRelay,
-		"silence until it resumes": {isSilent: true, servesResumed: true},
-		"lateness":                 newDelayedRelay(3 * modelDeadline),
+	for name, test := range map[string]struct {
+		dropper modelRelay
+		hint    *apiv1.SamplingHint
+	}{
+		"refusal":                  {modelRelay{refusalRate: 0.3}, totalHint},
+		"outage":                   {refusingRelay, totalHint},
+		"silence until it resumes": {modelRelay{isSilent: true, servesResumed: true}, totalHint},
+		"lateness":                 {newDelayedRelay(3 * modelDeadline), &apiv1.SamplingHint{IsLate: true}},
 	} {
 		for seed := range 10 {
-			_, isAdverse := newMovingModel(dropper, dropper, time.Second, seed).runSeat(newJuryCase(totalHint, rules.CountingSeatMessages))
+			_, isAdverse := newMovingModel(test.dropper, test.dropper, time.Second, seed).runSeat(newJuryCase(test.hint, rules.CountingSeatMessages))
 			require.True(t, isAdverse, "%s, seed %d", name, seed)
 		}
 	}

@@ -93,14 +93,20 @@ func (r *Relay) runCores(ctx context.Context, relayID uint32) {
 	tasks.Wait()
 }
 
-// announceRestart tells a jury that samples this relay that its process has just started. A jury takes one announcement,
-// so a second daemon at another address makes none.
+// announceRestart tells a jury that samples this relay that its process has just started.
 func (r *Relay) announceRestart(ctx context.Context) {
-	snapshot := r.auditor.View.GetSnapshot()
-	announcement := court.NewRestartAnnouncement(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())])
-	if announcement != nil && (r.auditor.HasOtherDaemon == nil || !r.auditor.HasOtherDaemon(ctx, snapshot.Relay)) {
+	if announcement := r.auditor.newRestartAnnouncement(ctx, r.auditor.View.GetSnapshot()); announcement != nil {
 		r.auditor.submitTransaction(ctx, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: announcement}})
 	}
+}
+
+// newRestartAnnouncement returns nil for a second daemon at another address, because a jury takes only one.
+func (a *auditor) newRestartAnnouncement(ctx context.Context, snapshot *view.Snapshot) *apiv1.CastVote {
+	announcement := court.NewRestartAnnouncement(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())])
+	if announcement == nil || a.HasOtherDaemon != nil && a.HasOtherDaemon(ctx, snapshot.Relay) {
+		return nil
+	}
+	return announcement
 }
 
 func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {

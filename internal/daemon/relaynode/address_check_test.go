@@ -1,13 +1,17 @@
 package relaynode
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
 const formerAddress, currentAddress = "former.invalid:7200", "current.invalid:7200"
@@ -41,4 +45,18 @@ func TestStoredAddressCountsOnlyWhileADialNeitherSucceedsNorFindsAnotherDaemon(t
 		require.ErrorIs(t, restartAndDial(result), result)
 		require.ErrorIs(t, restartAndDial(os.ErrPermission), os.ErrPermission)
 	}
+}
+
+func TestDaemonThatLostItsConfirmedAddressToAnotherIsNotRegistered(t *testing.T) {
+	key, logger := identity.GenerateKey(), slog.New(slog.DiscardHandler)
+	listener, err := relay.Listen(relay.ListenerConfig{Key: key, Address: "127.0.0.1:0", Logger: logger})
+	require.NoError(t, err)
+	defer listener.Close()
+	record := &apiv1.Relay{NodeKey: key.Public().Bytes(), Address: listener.Addr().String()}
+	current, former := newAddressCheck(Config{Listener: listener, Logger: logger}), newTestAddressCheck("")
+	go func() { _, _ = current.Accept() }() // It answers probes until the listener closes.
+	current.recordResult(record.Address, nil)
+	former.recordResult(record.Address, nil)
+	require.NoError(t, current.checkRegistration(t.Context(), record))
+	require.Eventually(t, func() bool { return errors.Is(former.checkRegistration(t.Context(), record), errOtherReplica) }, time.Minute, time.Millisecond)
 }
