@@ -22,7 +22,8 @@ All were weighed by argument and arithmetic. Only the last was built.
 
 A first grant holds tickets for 48, 192, 768 and 3,072 batches beside the unlimited one. A subscription shows its primary the
 next when the stream has advanced by half of a limit. The relay counts what it sends for the key, over all connections, and
-pauses the feed at the limit. Other relays send one batch, which is what a control needs, and none serves repairs.
+pauses the feed at the limit. Other relays send one batch, which is what the control of an outage needs, and none serves repairs.
+[Four faults](bugs/fixed/limited-tickets-disable-juries.md) of this design later disabled real juries.
 
 The sentinel gets the whole series. A peer or juror gets the part that covers twice the batches that it expects, and its sample
 ends where a subscriber would show the next ticket. Until then the two show the same tickets at the same points.

@@ -22,6 +22,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/daemon/sponsornode"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/platform/transport"
@@ -262,6 +263,24 @@ func TestPeerHasOneBudgetOfLimitedTicketsAtAllIssuers(t *testing.T) {
 	}
 	require.Empty(t, requestTickets(n.addresses[0]))
 	require.Empty(t, requestTickets(n.addresses[1]))
+}
+
+func TestIssuerSignsTheControlTicketsOfAPairedOrder(t *testing.T) {
+	n := startSponsorNetwork(t)
+	certificate, err := transport.NewCertificate(n.relays[1].NodeKey)
+	require.NoError(t, err)
+	pool := issuerclient.NewPool(nil, certificate)
+	defer pool.Close()
+	order := &apiv1.AuditTicketOrder{StreamId: uint32(n.stream), IsPaired: true, SubscriberKeys: [][]byte{identity.GenerateKey().Public().Bytes()}}
+	response, err := issuerclient.Call(n.NewContext(), pool, issuerclient.Issuer{Address: n.addresses[0], Trust: issuerclient.Trust{SponsorKey: n.sponsor.Key.Public()}},
+		apiv1connect.IssuerServiceClient.IssueAuditTickets, &apiv1.IssueAuditTicketsRequest{RelayId: uint32(n.relays[0].ID), Orders: []*apiv1.AuditTicketOrder{order}})
+	require.NoError(t, err)
+	batch := response.Batches[0]
+	require.NotEmpty(t, batch.ControlTickets)
+	for index, issued := range batch.ControlTickets {
+		require.Equal(t, batch.Route.Relays[index].RelayId, issued.RelayId)
+		require.EqualValues(t, audit.ControlBatchLimit, issued.BatchLimit)
+	}
 }
 
 func TestCacheWithoutTheEndorsementCausesNoFinalRefusal(t *testing.T) {
