@@ -107,6 +107,16 @@ func (r *checkedRelay) startCheck() {
 	r.check, r.stop = check, func() { cancel(); running.Wait() }
 }
 
+// stopBetweenSubmissions stops a daemon that repeats a request. One that is in flight at the stop could apply afterwards.
+func (r *checkedRelay) stopBetweenSubmissions() {
+	var isRefused atomic.Bool
+	refuse := func() error { isRefused.Store(true); return errOtherReplica }
+	r.beforeSubmission.Store(&refuse)
+	r.WaitUntil("the daemon's earlier requests have ended", isRefused.Load)
+	r.stop()
+	r.beforeSubmission.Store(nil)
+}
+
 func (r *checkedRelay) getStatus() apiv1.RelayStatus {
 	record, err := r.Client.GetRelay(r.NewContext(), 1)
 	require.NoError(r.t, err)
@@ -218,7 +228,7 @@ func TestRelayStaysWhileATenthIsInMaintenanceOrItsOperatorForbidsIt(t *testing.T
 	r.firstLossyID.Store(1)
 	r.requireStatusAfterTests(statusActive)
 
-	r.stop()
+	r.stopBetweenSubmissions()
 	r.setMaintenance(1, false)
 	r.config.AllowsMaintenance = func() bool { return false }
 	r.startCheck()
