@@ -82,7 +82,7 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 				statistics := relayStatistics{node.Server.GetStatistics(), listener.GetFailedHandshakeCount()}
 				_ = json.NewEncoder(writer).Encode(statistics) // Only the client's departure fails it.
 			})
-			health.SetReadinessCheck(node.CheckReadiness)
+			health.SetReadinessCheck(func() error { return cmp.Or(node.CheckReadiness(), node.Server.CheckRefill()) })
 			health.SetReady(true)
 			go idle.LimitThreads(ctx, node.Server.GetQueueDelay)
 		}

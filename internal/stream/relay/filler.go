@@ -28,6 +28,8 @@ var errPeerExhausted = errors.New("peer has sent what it retains of the range")
 type fillerState struct {
 	// floor excludes the history from before the relay's first frame, as far as no subscriber has asked for it.
 	floor protocol.Sequence
+	// refillEnd is the last message before the relay's first frame.
+	refillEnd protocol.Sequence
 	// isRunning is true during a round, and isDue when another must follow.
 	isRunning, isDue bool
 	// retryAt is zero unless a peer that failed in the last round may have a missing batch.
@@ -145,13 +147,15 @@ func (st *stream) fillGap(gap relaycore.Gap) (isFinal bool) {
 
 // fetchRange returns nil once the peer is exhausted.
 func (st *stream) fetchRange(ctx context.Context, peer *apiv1.RelayEndpoint, gap relaycore.Gap) error {
-	if err := st.server.fillLimiter.Wait(ctx); err != nil {
+	release, err := st.waitForFetch(ctx, gap)
+	if err != nil {
 		return err
 	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	request := wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(gap.After), UntilSequence: uint64(gap.Until)})
-	err := st.server.exchangeFrames(ctx, peer, request, func(frame wire.Frame) error {
+	err = st.server.exchangeFrames(ctx, peer, request, func(frame wire.Frame) error {
 		switch frame.Type() {
 		case wire.TypeRepairData:
 			return st.fillBatch(frame, &gap)

@@ -42,6 +42,7 @@ type followerState struct {
 	// dialCount and attempts are zero while the publisher link works.
 	dialCount int
 	attempts  followAttempts
+	dialedAt  time.Time
 }
 
 type followAttempts struct {
@@ -85,8 +86,6 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
 	// After a change of the route, the publisher may not know of this relay yet.
 	isUrgent := f.isNeeded && !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
-	// Only the peers have a stopped stream's last values. Streams with subscribers have the first claim on the limiter.
-	mayLackValues := st.log.GetRun().ID == 0 && f.dialCount < followedPeerCount && st.server.followLimiter.Tokens() >= followRate/2
 	switch {
 	case st.hasPublisher && !st.isClosed && st.isPublisherLateLocked(now):
 		f.dialCount, *attempts = 0, followAttempts{}
@@ -94,12 +93,12 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	case st.hasPublisher || st.isClosed || !f.isNeeded && f.currentCount > 0: // Without a subscriber the peer's backlog is enough.
 		f.cancelAll()
 		f.dialCount, *attempts = 0, followAttempts{}
-	case !f.isNeeded && !mayLackValues || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:
+	case !f.isNeeded && !st.needsRefillLocked() || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:
 	case attempts.nextAt.IsZero() && !isUrgent:
 		attempts.delay = min(max(2*attempts.delay, minFollowDelay), st.server.config.getSilenceTimeout())
 		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
-	case now.After(attempts.nextAt) && st.server.followLimiter.Allow():
-		attempts.nextAt = time.Time{}
+	case now.After(attempts.nextAt) && st.allowFollowLocked():
+		attempts.nextAt, f.dialedAt = time.Time{}, now
 		f.dialCount++
 		st.followNextPeerLocked()
 	}

@@ -58,7 +58,7 @@ func (s *Server) readRecordedEnds(ctx context.Context, streams []*stream) error 
 	for index, runs := range response.GetStreams()[:min(len(response.GetStreams()), len(streams))] {
 		st, proof := streams[index], runlog.GetEndProof(runs.GetLog())
 		st.mutex.Lock()
-		st.log.RecordedEnd = proof
+		st.log.RecordedEnd, st.hasNoRun = proof, len(runs.GetLog().GetRuns()) == 0
 		st.mutex.Unlock()
 	}
 	return err

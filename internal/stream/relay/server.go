@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -47,7 +48,9 @@ type Server struct {
 	workerMutex sync.Mutex
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
-	ringLimiter                               *rate.Limiter
+	ringLimiter, refillLimiter                *rate.Limiter
+	refillSlots                               *semaphore.Weighted
+	isRefilled                                atomic.Bool
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
 	historyBytes, unreadBytes atomic.Int64
@@ -80,6 +83,8 @@ func Start(config Config) (*Server, error) {
 		ticker:        newTicker(timer.NewPrecise()),
 		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		followLimiter: rate.NewLimiter(followRate, 4*followRate),
+		refillLimiter: rate.NewLimiter(refillRate, refillRate/2),
+		refillSlots:   semaphore.NewWeighted(maxRefillCount),
 		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
 		streams:       make(map[protocol.StreamID]*stream),

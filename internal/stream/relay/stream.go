@@ -57,6 +57,8 @@ type stream struct {
 	ringPeers  map[uint32]*ringPeer
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
+	// hasNoRun means that the ledger has shown the stream without any run, so it had no last values then.
+	hasNoRun bool
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
@@ -100,6 +102,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	if outcome != relaycore.Duplicate {
 		st.acceptedAt = now
 		if outcome == relaycore.AcceptedAfterGap && previousFrameCount == 0 {
+			st.filler.refillEnd = header.Previous
 			if st.filler.floor = min(header.Previous, header.GetLastValuesCursor()); st.filler.floor < header.Previous {
 				st.requestFillLocked() // The last values outlast relays that restart one by one.
 			}
