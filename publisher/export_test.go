@@ -83,9 +83,6 @@ func (p *Publisher) SimulatePause(duration time.Duration) {
 	p.pauses.heartbeatAt, p.pauses.pauses = time.Now().Add(-duration), nil
 }
 
-// IsConnected reports whether the publisher's view has the ledger.
-func (p *Publisher) IsConnected() bool { return p.view.IsConnected() }
-
 // CloseAndGetServiceEnd closes the publisher, and returns the latest network time in its log of service.
 func (p *Publisher) CloseAndGetServiceEnd() time.Time {
 	_ = p.Close()

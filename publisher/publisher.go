@@ -147,7 +147,7 @@ type Publisher struct {
 	// wildcards are those of Config.StreamNames.
 	wildcards []string
 
-	// mutex guards the next twelve fields. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the fields through isClosed. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	// streamsByName has the elements of streams.
@@ -165,6 +165,8 @@ type Publisher struct {
 	removedStreams []*stream
 	// drainingStreams have been removed, and are ending their runs.
 	drainingStreams map[*stream]struct{}
+	// removedRuns holds the runs with messages of each removed stream, oldest first.
+	removedRuns map[StreamID][]*removedRun
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
 	// snapshot has the latest routes, which applyRoutes gives to the streams.
@@ -201,6 +203,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, streamsByName: map[string][]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		successors: map[StreamID]StreamID{}, requestTimes: map[StreamID]time.Time{}, openedAt: time.Now(),
+		removedRuns:     map[StreamID][]*removedRun{},
 		fetchSlots:      semaphore.NewWeighted(maxFetchingStreams),
 		drainingStreams: map[*stream]struct{}{}, registrar: registrar{wake: make(chan struct{}, 1)},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
@@ -271,6 +274,9 @@ func (p *Publisher) ListStreams() map[StreamID]string {
 	return names
 }
 
+// IsConnected reports whether the publisher follows the ledger. Without that it learns of no new stream.
+func (p *Publisher) IsConnected() bool { return p.view.IsConnected() }
+
 // IsSuperseded reports whether the publisher has open streams, and other publishers have taken over all of them.
 func (p *Publisher) IsSuperseded() (isSuperseded bool) {
 	p.mutex.RLock()
@@ -328,6 +334,10 @@ func (p *Publisher) publishMessage(ctx context.Context, id StreamID, message wir
 func (p *Publisher) findPublishedStream(id StreamID) *stream {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
+	return p.findPublishedStreamLocked(id)
+}
+
+func (p *Publisher) findPublishedStreamLocked(id StreamID) *stream {
 	if found := p.streams[id]; found != nil {
 		return found
 	}

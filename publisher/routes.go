@@ -81,7 +81,7 @@ func (p *Publisher) updateStreams(snapshot, previous *view.Snapshot) (changedIDs
 	if previous != nil && p.view.IsConnected() {
 		p.hasCachedNames.Store(false)
 	}
-	if len(changed)+len(removed) == 0 {
+	if len(changed)+len(removed) == 0 && previous != nil {
 		return nil
 	}
 	// A name selects a stream only in Open and FindStream. A later stream of that name may have its own publisher.
@@ -247,19 +247,22 @@ func (p *Publisher) removeStreamLocked(id StreamID) {
 	}
 	p.removedStreams = append(p.removedStreams, removed)
 	cause := p.newUnknownStreamError(id)
-	head := removed.endRun(cause)
-	p.drainingStreams[removed] = struct{}{}
-	p.tasks.Go(func() { p.drainStream(removed, head, cause) })
+	run := &removedRun{head: removed.endRun(cause), draining: removed}
+	if p.drainingStreams[removed] = struct{}{}; run.head != 0 {
+		p.removedRuns[id] = append(p.removedRuns[id], run)
+	}
+	p.tasks.Go(func() { p.drainStream(removed, run, cause) })
 }
 
 // drainStream gives the relays of a removed stream the time to take its last messages.
-func (p *Publisher) drainStream(removed *stream, head Sequence, cause error) {
+func (p *Publisher) drainStream(removed *stream, run *removedRun, cause error) {
 	ctx, cancel := context.WithTimeout(p.lifetime, wire.DrainDelay)
 	defer cancel()
 	_ = removed.waitUntil(ctx, func(time.Time) bool { return removed.core.HasEnded() }) // The result follows below.
 	removed.stopPublishing(cause)
-	err := removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.
+	err := removed.waitForConfirmation(p.lifetime, run.head) // A stopped stream answers at once.
 	p.mutex.Lock()
+	removed.applyEvent(func(time.Time) { run.draining, run.confirmed, run.err = nil, removed.core.GetLastConfirmed(), err })
 	p.removalError = cmp.Or(p.removalError, err)
 	p.mutex.Unlock()
 	_ = removed.waitUntil(p.lifetime, func(time.Time) bool { return removed.core.IsEndStored() }) // Close waits for it too.

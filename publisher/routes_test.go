@@ -1,13 +1,17 @@
 package publisher_test
 
 import (
+	"context"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/stream/publishercore"
 	"github.com/streamjury/streamjury/publisher"
 )
@@ -87,4 +91,58 @@ func TestStreamOfAnotherSponsorWithTheSameKeyIsNotPublished(t *testing.T) {
 	opened.RemoveStream(n.stream)
 	opened.ApplyRoute(foreign)
 	require.NotContains(t, opened.ListStreams(), publisher.StreamID(foreign.StreamId))
+}
+
+func TestWildcardIsNoNameOfAKeyWithoutStreams(t *testing.T) {
+	n := startNetwork(t)
+	n.config.Key, n.config.StreamNames = identity.GenerateKey(), []string{"scores/*"}
+	_, err := n.openPublisher().FindStream("scores/*")
+	require.ErrorIs(t, err, publisher.ErrUnknownStream)
+}
+
+func TestResultOfAMessageOutlastsItsRun(t *testing.T) {
+	n, dialer := startNetwork(t), new(halfOpenDialer)
+	var isCutOff atomic.Bool
+	n.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isCutOff.Load() {
+			return nil, net.ErrClosed
+		}
+		return dialer.dial(ctx, network, address)
+	}
+	opened := n.openPublisher()
+	publishMessage := func() publisher.Sequence {
+		sequence, err := opened.Publish(n.ctx, n.stream, []byte("a"))
+		require.NoError(t, err)
+		return sequence
+	}
+	confirmed := publishMessage()
+	require.NoError(t, opened.Flush(n.ctx))
+	isCutOff.Store(true)
+	dialer.resetCount.Add(1)
+	lost := publishMessage()
+	requireResults := func() {
+		require.NoError(t, opened.WaitForConfirmation(n.ctx, n.stream, confirmed))
+		err := opened.WaitForConfirmation(n.ctx, n.stream, lost)
+		require.ErrorIs(t, err, publisher.ErrUnconfirmed)
+		require.ErrorIs(t, err, publisher.ErrUnknownStream)
+	}
+	opened.RemoveStream(n.stream)
+	requireResults()
+	isCutOff.Store(false)
+	opened.ApplyRoute(n.route)
+	require.NoError(t, opened.WaitForConfirmation(n.ctx, n.stream, publishMessage()))
+	requireResults()
+}
+
+func TestCloseFailsWhileNobodyHasTheEnd(t *testing.T) {
+	n := startNetwork(t)
+	opened := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(opened, "a"))
+	for _, server := range n.relays {
+		require.NoError(t, server.Close())
+	}
+	for _, id := range n.ledger.GetRunningIDs() {
+		n.ledger.StopNode(id)
+	}
+	require.ErrorContains(t, opened.Close(), "has the end")
 }

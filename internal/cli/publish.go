@@ -174,7 +174,7 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 			return nil, err
 		}
 	}
-	c.routes = routeWaiter{publisherKey: key.Public(), awaitedIDs: map[uint32]bool{}, findStream: func(ctx context.Context, name string) (*apiv1.Stream, error) {
+	c.routes = routeWaiter{publisherKey: key.Public(), retryTimes: map[string]time.Time{}, findStream: func(ctx context.Context, name string) (*apiv1.Stream, error) {
 		return findSponsorStream(ctx, ledger, key.Public(), name)
 	}}
 	config := publisher.Config{

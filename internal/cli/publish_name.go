@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -24,8 +25,8 @@ const (
 	cachedNameTimeout = 2 * time.Second
 	// routeTimeout is how long a line waits for the route of a stream that has just been created.
 	routeTimeout = 2 * time.Second
-	// lookupRetryDelay bounds the share of time for which lines of unknown streams wait for an absent ledger.
-	lookupRetryDelay = 15 * routeTimeout
+	// routeRetryDelay bounds the share of time for which the lines of one name wait in vain.
+	routeRetryDelay = 15 * routeTimeout
 )
 
 // getStateDirectory gives each selection of streams a directory of its own, so that one configuration serves several publish commands at once.
@@ -89,25 +90,33 @@ func findSponsorStream(ctx context.Context, ledger *client.Client, publisherKey 
 type routeWaiter struct {
 	publisherKey identity.PublicKey
 	findStream   func(ctx context.Context, name string) (*apiv1.Stream, error)
-	awaitedIDs   map[uint32]bool
-	// retryAt follows a failed query. Without the ledger no route arrives either.
-	retryAt time.Time
+	// retryTimes has the names whose last line has waited in vain.
+	retryTimes map[string]time.Time
 }
 
-// expectsRoute returns true once for each stream that is open, and has the publisher's key.
-func (w *routeWaiter) expectsRoute(ctx context.Context, name string) bool {
-	if time.Now().Before(w.retryAt) {
-		return false
+// waitForRoute polls hasRoute until the ledger shows that no open stream of that name has the publisher's key.
+func (w *routeWaiter) waitForRoute(ctx context.Context, name string, hasRoute func() bool) {
+	if time.Now().Before(w.retryTimes[name]) {
+		return
 	}
-	found, err := w.findStream(ctx, name)
-	if err != nil {
-		w.retryAt = time.Now().Add(lookupRetryDelay)
+	delete(w.retryTimes, name)
+	var query sync.WaitGroup
+	defer query.Wait()
+	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	query.Go(func() {
+		if found, err := w.findStream(ctx, name); err == nil && (!isStreamOpen(found) || !bytes.Equal(found.GetSettings().GetPublisherKey(), w.publisherKey.Bytes())) {
+			cancel()
+		}
+	})
+	for !hasRoute() {
+		if retry.Sleep(ctx, routeTimeout/100) != nil {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				w.retryTimes[name] = time.Now().Add(routeRetryDelay)
+			}
+			return
+		}
 	}
-	if !isStreamOpen(found) || !bytes.Equal(found.GetSettings().GetPublisherKey(), w.publisherKey.Bytes()) || w.awaitedIDs[found.Id] {
-		return false
-	}
-	w.awaitedIDs[found.Id] = true
-	return true
 }
 
 // findStream resolves the name on a line. It waits for the route of a stream that has just been created.
@@ -120,13 +129,8 @@ func (c *publishCommand) findStream(ctx context.Context, sender *publisher.Publi
 	} else if !protocol.MatchesAnyName(c.Streams, name) {
 		return 0, newUsageError("stream %q is not among the command's arguments", name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
-	defer cancel()
-	if !c.routes.expectsRoute(ctx, name) {
-		return 0, err
+	if sender.IsConnected() {
+		c.routes.waitForRoute(ctx, name, func() bool { return c.isPublished(name) })
 	}
-	for err != nil && retry.Sleep(ctx, routeTimeout/100) == nil {
-		id, err = sender.FindStream(name)
-	}
-	return id, err
+	return sender.FindStream(name)
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,19 +19,27 @@ func TestLineWaitsOnlyForTheRouteOfAnOpenStreamOfItsKey(t *testing.T) {
 		"closed": {Id: 2, Status: apiv1.StreamStatus_STREAM_STATUS_CLOSED, Settings: &apiv1.StreamSettings{PublisherKey: key.Bytes()}},
 		"moved":  {Id: 3, Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Settings: &apiv1.StreamSettings{PublisherKey: []byte{1}}},
 	}
-	var ledgerError error
-	queryCount := 0
-	waiter := routeWaiter{publisherKey: key, awaitedIDs: map[uint32]bool{}, findStream: func(_ context.Context, name string) (*apiv1.Stream, error) {
-		queryCount++
-		return streams[name], ledgerError
-	}}
-	require.True(t, waiter.expectsRoute(t.Context(), "open"))
-	for _, name := range []string{"open", "closed", "moved", "absent"} {
-		require.False(t, waiter.expectsRoute(t.Context(), name), name)
-	}
-	ledgerError, queryCount = context.DeadlineExceeded, 0
-	for _, name := range []string{"first", "second"} {
-		require.False(t, waiter.expectsRoute(t.Context(), name))
-	}
-	require.Equal(t, 1, queryCount, "queries during an outage")
+	synctest.Test(t, func(t *testing.T) {
+		waiter := routeWaiter{publisherKey: key, retryTimes: map[string]time.Time{}, findStream: func(ctx context.Context, name string) (*apiv1.Stream, error) {
+			if name == "unanswered" {
+				<-ctx.Done()
+			}
+			return streams[name], ctx.Err()
+		}}
+		measureWait := func(name string, routeDelay time.Duration) time.Duration { // In virtual time.
+			start := time.Now()
+			waiter.waitForRoute(t.Context(), name, func() bool { return time.Since(start) >= routeDelay })
+			return time.Since(start)
+		}
+		for _, name := range []string{"closed", "moved", "absent"} {
+			require.Zero(t, measureWait(name, time.Hour), name)
+		}
+		for _, name := range []string{"open", "unanswered"} {
+			for range 2 { // The second stream of a name waits as the first did.
+				require.Equal(t, time.Second, measureWait(name, time.Second), name)
+			}
+			require.Equal(t, routeTimeout, measureWait(name, time.Hour), name)
+			require.Zero(t, measureWait(name, time.Hour), name)
+		}
+	})
 }

@@ -131,7 +131,7 @@ func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, er
 	switch c := &s.confirmation; {
 	case c.firstDiscarded != 0 && c.firstDiscarded <= sequence:
 		return true, fmt.Errorf("%w: %s, from sequence %d", ErrUnconfirmed, c.discardReason, c.firstDiscarded)
-	case sequence <= min(c.confirmed, c.leased):
+	case sequence <= s.GetLastConfirmed():
 		return true, nil
 	case s.phase == phaseStopped:
 		return true, fmt.Errorf("%w: %w", ErrUnconfirmed, s.stopCause)
@@ -141,6 +141,15 @@ func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, er
 		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must", ErrUnconfirmed,
 			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority())
 	}
+}
+
+// GetLastConfirmed returns the highest sequence for which CheckConfirmation returns nil.
+func (s *Stream) GetLastConfirmed() protocol.Sequence {
+	c := &s.confirmation
+	if c.firstDiscarded != 0 {
+		return min(c.confirmed, c.leased, c.firstDiscarded-1)
+	}
+	return min(c.confirmed, c.leased)
 }
 
 // warnOfStall warns once for each period in which calls wait for relays.
