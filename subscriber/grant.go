@@ -181,6 +181,10 @@ func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.R
 		HasNewPublisherKey: previous != nil && g.keys.publisher != previous.keys.publisher,
 		HasNewStream:       previous != nil && g.keys.scope != previous.keys.scope,
 	}
+	status := g.GetRoute().GetRunStatus()
+	if route.RestoredGeneration = wire.Generation(status.GetRestoredGeneration()); g.GetLedgerTimeMs() >= status.GetOverlapEndMs() {
+		route.OverlapEndedGeneration = wire.Generation(status.GetOverlapGeneration())
+	}
 	if last := g.GetRoute().GetLastRun(); last != nil {
 		route.LastRun = &subscribercore.LastRun{
 			RunID: wire.RunID(last.GetId()), HasEnd: last.GetEnd() != nil,

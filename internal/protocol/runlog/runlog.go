@@ -190,6 +190,25 @@ func RecordRestore(log *apiv1.RunLog, restoredAt protocol.Timestamp, maxOfflineM
 	appendRun(log, restoredAt, &apiv1.Run{Generation: log.Generation, MaxOfflineMs: maxOfflineMs})
 }
 
+// GetStatus returns nil while the last run may sign a further frame, or if its last one states the truth.
+func GetStatus(log *apiv1.RunLog) *apiv1.RunStatus {
+	last := GetLastRun(log)
+	if last != nil && last.Id == 0 {
+		return &apiv1.RunStatus{RestoredGeneration: last.Generation}
+	}
+	end, _ := wire.HeadProof(last.GetEnd().GetHeadProof()).DecodeHeader() // An invalid proof has the zero Header.
+	if len(log.GetRuns()) < 2 || !IsFinished(last) || end.RunID != 0 && !end.IsOverlapping || NeedsSeal(log) {
+		return nil
+	}
+	status := &apiv1.RunStatus{OverlapGeneration: last.Generation}
+	for _, run := range log.Runs {
+		if !IsFinished(run) {
+			status.OverlapEndMs = max(status.OverlapEndMs, run.LeaseEndMs)
+		}
+	}
+	return status
+}
+
 // NewSuccessorLog returns the log of a stream that takes the name of the one with predecessor, or nil. Cursors belong to the
 // name, so its sequence numbers never repeat.
 func NewSuccessorLog(predecessor *apiv1.RunLog) *apiv1.RunLog {

@@ -51,6 +51,8 @@ const (
 	UnsignedRunStaysOpen   Bug = "unsigned-run-stays-open"
 	ReplacedKeySupersedes  Bug = "replaced-key-supersedes"
 	RecreatedLogIsEmpty    Bug = "recreated-log-is-empty"
+	OverlapNeverEnds       Bug = "overlap-never-ends"
+	OverlapEndsWithTheRun  Bug = "overlap-ends-with-the-run"
 )
 
 // applyFence plants the Fence bugs. They take an earlier run for stopped once enough relays have acknowledged this one, although a

@@ -121,6 +121,8 @@ func TestCheckerFindsEachPlantedBug(t *testing.T) {
 		{streamsim.EmptyRelayIsWitness, streamsim.LastValues, streamsim.ErrReplacedValue, false},
 		{streamsim.UnsignedRunStaysOpen, streamsim.Successions, streamsim.ErrOpenRun, false},
 		{streamsim.ReplacedKeySupersedes, streamsim.Successions, streamsim.ErrNoSuccessor, false},
+		{streamsim.OverlapNeverEnds, streamsim.Successions, streamsim.ErrNeedlessGap, false},
+		{streamsim.OverlapEndsWithTheRun, streamsim.Overlaps, streamsim.ErrSilentLoss, true},
 		{streamsim.RecreatedLogIsEmpty, streamsim.Successions, streamsim.ErrSilentLoss, false},
 	} {
 		t.Run(string(row.bug), func(t *testing.T) {

@@ -79,6 +79,15 @@ func (s *subscriber) applyGrant() {
 		Timing: subscribercore.Timing{EpochLength: epochLength, Deadline: deadline},
 		Relays: slices.Concat(next.relays[first:], next.relays[:first]), HasNewKeys: hasNewKey, HasNewPublisherKey: hasNewKey,
 	}
+	if status := runlog.GetStatus(next.log); !next.isClosed {
+		route.RestoredGeneration = wire.Generation(status.GetRestoredGeneration())
+		if int64(s.ledger.time) >= status.GetOverlapEndMs() && s.Bug != OverlapNeverEnds {
+			route.OverlapEndedGeneration = wire.Generation(status.GetOverlapGeneration())
+		}
+	}
+	if s.Bug == OverlapEndsWithTheRun && runlog.IsFinished(runlog.GetLastRun(next.log)) {
+		route.OverlapEndedGeneration = wire.Generation(next.log.Generation)
+	}
 	if last := runlog.GetLastRun(next.log); next.isClosed {
 		route.LastRun = &subscribercore.LastRun{
 			RunID: wire.RunID(last.GetId()), HasEnd: last == nil || last.End != nil,

@@ -24,6 +24,31 @@ func (p *publisher) checkRunFinished() error {
 	return fmt.Errorf("seed %d: run %d %w", p.Seed, p.id, ErrOpenRun)
 }
 
+// checkStartAfterOverlap follows a history. Once no run can confirm, a new subscription has no gap, although the last frame is overlapping.
+func (w *world) checkStartAfterOverlap() error {
+	w.endAllRuns()
+	crashed := w.startPublisher(0)
+	w.advanceTime(2 * roundLength)
+	w.trace("run %d crashes", crashed.id)
+	crashed.exit()
+	successor := w.startPublisher(1)
+	w.advanceTime(roundLength)
+	successor.publishMessage()
+	if w.endAllRuns(); w.isOneIn(2) {
+		w.declareDeadRuns()
+	} else {
+		w.advanceTime(maxOffline + 2*roundLength)
+	}
+	w.addSubscriber()
+	w.advanceTime(settlingTime)
+	for _, seen := range w.subscribers[len(w.subscribers)-1].consumer.reports {
+		if seen.runID == 0 {
+			return fmt.Errorf("seed %d: %w: (%s, %s]", w.Seed, ErrNeedlessGap, formatSequence(seen.after), formatSequence(seen.until))
+		}
+	}
+	return nil
+}
+
 // injectSuccessionEvent has no fault but the order of starts.
 func (w *world) injectSuccessionEvent() {
 	idleIndex := slices.IndexFunc(w.hosts[:], func(h host) bool { return h.publisher == nil })

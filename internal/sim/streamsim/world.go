@@ -107,6 +107,8 @@ func Run(options Options) (Result, error) {
 	w.runWorkload()
 	result, err := w.checkRecord()
 	switch {
+	case err == nil && w.Profile == Successions:
+		err = w.checkStartAfterOverlap()
 	case err != nil || w.Profile != AllFaults || w.ledger.isClosed:
 	case w.isOneIn(4):
 		err = w.checkLostStandby()

@@ -24,6 +24,10 @@ type Route struct {
 	HasNewStream bool
 	// LastRun is set when the stream has closed, and implies EventStreamClosed.
 	LastRun *LastRun
+	// RestoredGeneration, unless 0, is that of a restore of the ledger after which no publisher has registered.
+	RestoredGeneration wire.Generation
+	// No run through OverlapEndedGeneration can confirm a further message, whatever its last frame states.
+	OverlapEndedGeneration wire.Generation
 }
 
 // LastRun is the ledger's record of a closed stream's last run.

@@ -238,10 +238,16 @@ func (s *Subscription) startAtLatest() {
 func (s *Subscription) fixStart(head protocol.Sequence, proof wire.Header) {
 	s.start.isFixed, s.start.fixedAt = true, s.now
 	s.order.head, s.order.knownHead, s.order.runStart = head, max(s.order.knownHead, head), proof.FirstSequence
-	s.emitAction(Action{Kind: ActionStart, After: head, IsUncertain: proof.IsProvisional || proof.IsOverlapping})
-	if generation := proof.GetRun().Generation; proof.IsProvisional {
+	generation := proof.GetRun().Generation
+	isOverlapping := proof.IsOverlapping && generation > s.route.OverlapEndedGeneration
+	s.emitAction(Action{Kind: ActionStart, After: head, IsUncertain: proof.IsProvisional || isOverlapping})
+	if proof.IsProvisional {
 		s.reportProvisionalRun(0, generation)
-	} else if proof.IsOverlapping {
+	} else if isOverlapping {
 		s.reportPossibleGap(0, generation.GetFirstSequence()-1)
+	}
+	// Relays discard the messages of a key that the restore has forgotten, and no frame shows that before the next run.
+	if known, restored := max(head, s.start.head), s.route.RestoredGeneration; restored != 0 && s.config.Mode.Start != StartNew && wire.GetGeneration(known) <= restored {
+		s.reportPossibleGap(known, restored.GetLastSequence())
 	}
 }

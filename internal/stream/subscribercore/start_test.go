@@ -256,6 +256,17 @@ func TestStartScenarios(t *testing.T) {
 			m.advance(time.Second)
 			require.Equal(t, head, m.listActions(ActionGap)[1].After)
 		},
+		"start_after_an_ended_overlap_is_no_gap": func(_ *testing.T, m *model) {
+			m.run.next.IsOverlapping = true
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(true)
+			m.route.OverlapEndedGeneration = wire.GetGeneration(m.getHead())
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			m.requireNoGap()
+		},
+		"latest_after_a_restore_is_a_possible_gap": func(t *testing.T, m *model) { m.requireGapOfRestore(t, Mode{Start: StartLatest}) },
+		"resume_after_a_restore_is_a_possible_gap": func(t *testing.T, m *model) { m.requireGapOfRestore(t, Mode{Start: StartAfter, After: m.getHead()}) },
 		"latest_in_an_overlapping_run": func(_ *testing.T, m *model) {
 			m.requireOneGapAround(m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}}))
 		},
@@ -326,4 +337,13 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, m.listActions(ActionDeliver), 1)
 		},
 	})
+}
+
+func (m *model) requireGapOfRestore(t *testing.T, mode Mode) {
+	m.publishBatches(1, time.Second)
+	m.stopPublisher(true)
+	m.route.RestoredGeneration = wire.GetGeneration(m.getHead()) + 1
+	m.subscribe(Config{Mode: mode})
+	m.advance(deadline)
+	require.Equal(t, []Action{{Kind: ActionGap, After: m.getHead(), Until: m.route.RestoredGeneration.GetLastSequence(), IsUncertain: true}}, m.listActions(ActionGap))
 }

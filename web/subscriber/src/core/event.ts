@@ -25,6 +25,10 @@ export interface Route {
   hasNewStream?: boolean;
   /** Set when the stream has closed. It implies StreamClosed. */
   lastRun?: LastRun | undefined;
+  /** Unless 0, the generation of a restore of the ledger after which no publisher has registered. */
+  restoredGeneration?: bigint | undefined;
+  /** No run through this generation can confirm a further message, whatever its last frame states. */
+  overlapEndedGeneration?: bigint | undefined;
 }
 
 /** The ledger's record of a closed stream's last run. */

@@ -185,8 +185,15 @@ export function fixStart(core: Core, head: Sequence, proof: Header): void {
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head);
   order.runStart = proof.firstSequence;
-  core.emitAction({ kind: ActionKind.Start, after: head, isUncertain: proof.isProvisional || proof.isOverlapping });
+  const { restoredGeneration, overlapEndedGeneration = 0n } = core.route;
   const generation = getGeneration(proof.firstSequence);
+  const isOverlapping = proof.isOverlapping && generation > overlapEndedGeneration;
+  core.emitAction({ kind: ActionKind.Start, after: head, isUncertain: proof.isProvisional || isOverlapping });
   if (proof.isProvisional) reportProvisionalRun(core, 0n, generation);
-  else if (proof.isOverlapping) reportPossibleGap(core, 0n, getFirstSequence(generation) - 1n);
+  else if (isOverlapping) reportPossibleGap(core, 0n, getFirstSequence(generation) - 1n);
+  // Relays discard the messages of a key that the restore has forgotten, and no frame shows that before the next run.
+  const known = getHigher(head, core.start.head);
+  if (restoredGeneration && core.config.mode.start !== Start.NEW && getGeneration(known) <= restoredGeneration) {
+    reportPossibleGap(core, known, getLastSequence(restoredGeneration));
+  }
 }
