@@ -25,7 +25,7 @@ on the open stream from its head. "All grants were stale" would be too wide a co
 
 **Cost.** The ledger dates a closure by its last seal. So a closure just after a join can look earlier, if the issuer was stale or had missed that seal; the subscription then continues
 after a gap where it could have ended. In the other direction, an issuer that is connected, has the last seal, and lags only by the closure itself still binds the closed stream. That is
-a race of milliseconds with the closure. Continuing there too would make every subscription that a closure follows within one round ignore it.
+a race of milliseconds with the closure, or [of seconds in a partition](partitioned-issuer-binds-closed-stream.md), which is since fixed. Continuing there too would make every subscription that a closure follows within one round ignore it.
 
 **Tests.** `TestSubscriptionToAStreamThatHadClosedContinuesOnTheOpenOne` and `TestBrowserContinuesOnTheOpenStreamAfterOneThatHadClosed` in test/datapath, and
 `TestSessionWithOnlyStaleGrantsFollowsItsNameToTheOpenStream` in internal/daemon/sponsornode.
