@@ -352,13 +352,13 @@ func (x *Sponsor) GetBudget() *Budget {
 // Budget lets each settlement refill a sponsor's deposits from its balance.
 type Budget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Bounds spent. 0 refills nothing.
+	// Bounds spent. 0 refills nothing, and limits no other funding.
 	MonthlyLimit uint64 `protobuf:"varint,1,opt,name=monthly_limit,json=monthlyLimit,proto3" json:"monthly_limit,omitempty"`
 	// How long a refilled deposit lasts after the settlement: 8 epochs to 365 days.
 	RunwayMs int64 `protobuf:"varint,2,opt,name=runway_ms,json=runwayMs,proto3" json:"runway_ms,omitempty"`
-	// The UTC calendar month of the last settlement, such as 202701.
+	// The UTC calendar month of the last settlement or funding, such as 202701.
 	Month uint32 `protobuf:"varint,3,opt,name=month,proto3" json:"month,omitempty"`
-	// The refills of that month, less the refunds.
+	// The refills of that month, and from rules 5 on all other funding, less the refunds.
 	Spent         uint64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -749,8 +749,12 @@ type Relay struct {
 	PayReleases []*PayRelease `protobuf:"bytes,110,rep,name=pay_releases,json=payReleases,proto3" json:"pay_releases,omitempty"`
 	// The relay is in a maintenance that its daemon has started, and will end.
 	InAutomaticMaintenance bool `protobuf:"varint,111,opt,name=in_automatic_maintenance,json=inAutomaticMaintenance,proto3" json:"in_automatic_maintenance,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Rules 5. The higher capacity for which covered tickets may exist until the start of former_capacity_epoch; 0 for none.
+	// The relay admits that many subscriptions meanwhile.
+	FormerCapacity      uint32 `protobuf:"varint,130,opt,name=former_capacity,json=formerCapacity,proto3" json:"former_capacity,omitempty"`
+	FormerCapacityEpoch uint64 `protobuf:"varint,131,opt,name=former_capacity_epoch,json=formerCapacityEpoch,proto3" json:"former_capacity_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -972,6 +976,20 @@ func (x *Relay) GetInAutomaticMaintenance() bool {
 	return false
 }
 
+func (x *Relay) GetFormerCapacity() uint32 {
+	if x != nil {
+		return x.FormerCapacity
+	}
+	return 0
+}
+
+func (x *Relay) GetFormerCapacityEpoch() uint64 {
+	if x != nil {
+		return x.FormerCapacityEpoch
+	}
+	return 0
+}
+
 // PayRelease is income that the settlement of epoch releases, unless a case or a ledger outage delays that.
 type PayRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1033,9 +1051,11 @@ type RelayEndpoint struct {
 	Address      string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	WebsocketUrl string                 `protobuf:"bytes,4,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
 	// See Relay.capacity.
-	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capacity uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// See Relay.former_capacity.
+	FormerCapacity uint32 `protobuf:"varint,6,opt,name=former_capacity,json=formerCapacity,proto3" json:"former_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayEndpoint) Reset() {
@@ -1099,6 +1119,13 @@ func (x *RelayEndpoint) GetWebsocketUrl() string {
 func (x *RelayEndpoint) GetCapacity() uint32 {
 	if x != nil {
 		return x.Capacity
+	}
+	return 0
+}
+
+func (x *RelayEndpoint) GetFormerCapacity() uint32 {
+	if x != nil {
+		return x.FormerCapacity
 	}
 	return 0
 }
@@ -2850,7 +2877,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
 	"\vendorsement\x18\x04 \x01(\fR\vendorsement\x12%\n" +
-	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\xfc\a\n" +
+	"\x0eaccount_secret\x18P \x01(\fR\raccountSecret\"\xdb\b\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -2882,17 +2909,20 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x13next_capacity_epoch\x18\x18 \x01(\x04R\x11nextCapacityEpoch\x12*\n" +
 	"\x11previous_node_key\x18\x19 \x01(\fR\x0fpreviousNodeKey\x12<\n" +
 	"\fpay_releases\x18n \x03(\v2\x19.streamjury.v1.PayReleaseR\vpayReleases\x128\n" +
-	"\x18in_automatic_maintenance\x18o \x01(\bR\x16inAutomaticMaintenance\":\n" +
+	"\x18in_automatic_maintenance\x18o \x01(\bR\x16inAutomaticMaintenance\x12(\n" +
+	"\x0fformer_capacity\x18\x82\x01 \x01(\rR\x0eformerCapacity\x123\n" +
+	"\x15former_capacity_epoch\x18\x83\x01 \x01(\x04R\x13formerCapacityEpoch\":\n" +
 	"\n" +
 	"PayRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa0\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc9\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\rwebsocket_url\x18\x04 \x01(\tR\fwebsocketUrl\x12\x1a\n" +
-	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\xf7\x02\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12'\n" +
+	"\x0fformer_capacity\x18\x06 \x01(\rR\x0eformerCapacity\"\xf7\x02\n" +
 	"\x0eStreamSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rpublisher_key\x18\x02 \x01(\fR\fpublisherKey\x12\x1f\n" +

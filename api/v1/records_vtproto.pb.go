@@ -246,6 +246,8 @@ func (m *Relay) CloneVT() *Relay {
 	r.NextCapacity = m.NextCapacity
 	r.NextCapacityEpoch = m.NextCapacityEpoch
 	r.InAutomaticMaintenance = m.InAutomaticMaintenance
+	r.FormerCapacity = m.FormerCapacity
+	r.FormerCapacityEpoch = m.FormerCapacityEpoch
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -306,6 +308,7 @@ func (m *RelayEndpoint) CloneVT() *RelayEndpoint {
 	r.Address = m.Address
 	r.WebsocketUrl = m.WebsocketUrl
 	r.Capacity = m.Capacity
+	r.FormerCapacity = m.FormerCapacity
 	if rhs := m.NodeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1150,6 +1153,12 @@ func (this *Relay) EqualVT(that *Relay) bool {
 	if this.InAutomaticMaintenance != that.InAutomaticMaintenance {
 		return false
 	}
+	if this.FormerCapacity != that.FormerCapacity {
+		return false
+	}
+	if this.FormerCapacityEpoch != that.FormerCapacityEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1201,6 +1210,9 @@ func (this *RelayEndpoint) EqualVT(that *RelayEndpoint) bool {
 		return false
 	}
 	if this.Capacity != that.Capacity {
+		return false
+	}
+	if this.FormerCapacity != that.FormerCapacity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2489,6 +2501,20 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerCapacityEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerCapacityEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.FormerCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerCapacity))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.InAutomaticMaintenance {
 		i--
 		if m.InAutomaticMaintenance {
@@ -2755,6 +2781,11 @@ func (m *RelayEndpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerCapacity))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Capacity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
@@ -4582,6 +4613,12 @@ func (m *Relay) SizeVT() (n int) {
 	if m.InAutomaticMaintenance {
 		n += 3
 	}
+	if m.FormerCapacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerCapacity))
+	}
+	if m.FormerCapacityEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerCapacityEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4625,6 +4662,9 @@ func (m *RelayEndpoint) SizeVT() (n int) {
 	}
 	if m.Capacity != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
+	}
+	if m.FormerCapacity != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerCapacity))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7139,6 +7179,44 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InAutomaticMaintenance = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCapacity", wireType)
+			}
+			m.FormerCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerCapacity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCapacityEpoch", wireType)
+			}
+			m.FormerCapacityEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerCapacityEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7411,6 +7489,25 @@ func (m *RelayEndpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Capacity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCapacity", wireType)
+			}
+			m.FormerCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerCapacity |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

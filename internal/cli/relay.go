@@ -96,6 +96,7 @@ func describeRelayInFull(relay *apiv1.Relay) output.Record {
 		Add("unbonding_stake_epoch", omitZero(relay.UnbondingStakeEpoch)).
 		Add("capacity", protocol.GetRelayCapacity(relay.Capacity)).
 		Add("next_capacity", omitZero(relay.NextCapacity)).
+		Add("former_capacity", omitZero(relay.FormerCapacity)).
 		Add("deducted_pay", relay.Penalties.GetDeductedPay()).
 		Add("forfeited_deposits", relay.Penalties.GetForfeitedDeposits()).
 		Add("bond", relay.Bond).

@@ -41,6 +41,34 @@ func (s *State) setBudget(signer identity.PublicKey, request *apiv1.SetBudget) e
 	return nil
 }
 
+func renewBudget(budget *apiv1.Budget, month uint32) {
+	if budget.Month != month {
+		budget.Month, budget.Spent = month, 0
+	}
+}
+
+// checkBudget returns the rejection, if any, of a transaction that moves amount into the deposits of owner. Before rules 5 a
+// budget limits and counts only its own refills.
+func (s *State) checkBudget(owner *sponsor, amount uint64) error {
+	budget := owner.Budget.CloneVT()
+	if s.rules.version < 5 || budget.GetMonthlyLimit() == 0 {
+		return nil
+	}
+	if renewBudget(budget, GetMonth(s.header.TimeMs)); amount > subtractSaturating(budget.MonthlyLimit, budget.Spent) {
+		return transaction.Reject(transaction.LimitExceeded,
+			"funding of %d exceeds the sponsor's budget, which has spent %d of its monthly_limit of %d; raise the limit first", amount, budget.Spent, budget.MonthlyLimit)
+	}
+	return nil
+}
+
+// chargeBudget counts an amount that has passed checkBudget.
+func (s *State) chargeBudget(owner *sponsor, amount uint64) {
+	if budget := owner.Budget; s.rules.version >= 5 && budget != nil {
+		renewBudget(budget, GetMonth(s.header.TimeMs))
+		budget.Spent = addSaturating(budget.Spent, amount)
+	}
+}
+
 // fundBudgets precedes a settlement's charges, so it also covers a stream that was created without funding.
 func (s *State) fundBudgets() {
 	month := GetMonth(s.header.TimeMs - 1) // A settlement is dated at the last millisecond of its epoch.
@@ -49,9 +77,7 @@ func (s *State) fundBudgets() {
 		if budget == nil {
 			continue
 		}
-		if budget.Month != month {
-			budget.Month, budget.Spent = month, 0
-		}
+		renewBudget(budget, month)
 		if available := min(subtractSaturating(budget.MonthlyLimit, budget.Spent), s.balances[identity.PublicKey(owner.Key)]); available > 0 {
 			s.fundStreams(owner, available)
 		}

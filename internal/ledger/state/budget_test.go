@@ -117,3 +117,27 @@ func TestInvalidBudgetIsRejected(t *testing.T) {
 	require.NotZero(t, earlier.Submit(statetest.Sponsor, newBudget(1)).RejectionCode)
 	require.Nil(t, earlier.GetSponsor(1).Budget)
 }
+
+func TestBudgetLimitsAllFundingOfTheMonth(t *testing.T) {
+	monthStart := time.Date(2031, time.March, 1, 0, 0, 0, 0, time.UTC)
+	initial := statetest.NewGenesis(epochLength)
+	initial.CreatedAtMs = monthStart.Add(-epochLength / 2).UnixMilli()
+	network := populateAndLaunch(statetest.NewNetworkWithGenesis(t, initial), 5, newOrder("a", 5, 100, 7000))
+	topUp := func(amount uint64) apiv1.RejectionCode {
+		return network.Submit(sponsor, &apiv1.TopUpStream{StreamId: 1, Amount: amount}).RejectionCode
+	}
+	network.MustSubmit(sponsor, newBudget(5000))
+	require.Equal(t, transaction.LimitExceeded, network.Submit(sponsor, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newOrder("b", 5, 100, 5001)}}).RejectionCode)
+	network.CreateStreams(newOrder("b", 5, 100, 3000))
+	require.Zero(t, topUp(2000))
+	require.Equal(t, transaction.LimitExceeded, topUp(1))
+	network.CreateStreams(newOrder("b", 5, 100, 3000), newOrder("c", 5, 100, 0))
+
+	network.AdvanceTime(epochLength / 2)
+	require.Zero(t, topUp(5000), "the month has ended, and the epoch has not")
+	network.AdvanceEpochs(1)
+	require.Equal(t, transaction.LimitExceeded, topUp(1))
+	network.MustSubmit(sponsor, newBudget(0))
+	require.Zero(t, topUp(1))
+	require.EqualValues(t, 5001, network.GetSponsor(1).Budget.Spent)
+}

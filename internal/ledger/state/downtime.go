@@ -117,15 +117,18 @@ func (s *State) hasSharedOutage(r *relay, maxAgeMs int64) bool {
 	return r.SharedOutageAtMs != 0 && s.header.TimeMs-r.SharedOutageAtMs-s.countUnobservedMs(r.SharedOutageAtMs, s.header.TimeMs) <= maxAgeMs
 }
 
-func (s *State) exceedsColludingStake(relays []*relay) bool {
-	var stake uint64
+func sumStake(relays []*relay) (stake uint64) {
 	for _, r := range relays {
 		stake += r.Record.Stake
 	}
+	return stake
+}
+
+func (s *State) exceedsColludingStake(relays []*relay) bool {
 	if s.rules.version >= 4 && len(relays) < rules.MinSharedOutageRelays {
 		return false
 	}
-	return len(relays) > 1 && stake > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
+	return len(relays) > 1 && sumStake(relays) > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
 }
 
 func (s courtRules2) recordService(r *relay, timeMs int64) {

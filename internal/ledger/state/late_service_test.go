@@ -111,13 +111,22 @@ func TestReplacedPublisherKeyReportsTheOutageBeforeItsReplacement(t *testing.T) 
 		replaceKey(network)
 		reportAllService(t, network)
 		network.AdvanceEpochs(1)
+		isPaid := network.GetRelay(1).TotalPaid == 600
+		for network.GetRulesVersion() >= 5 && len(network.GetStatus().UnobservedPeriods) > 0 {
+			network.AdvanceTime(epochLength / 10)
+		}
+		network.AdvanceRound()
 		require.NotZero(t, network.Submit(publisher, newServiceReport(1, 0, math.MaxInt64)).RejectionCode, "the time for reports has passed")
-		return network.GetRelay(1).TotalPaid == 600
+		return isPaid
 	})
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	replaceKey(network)
-	runLedgerOutage(network, 200*time.Second)
-	require.NotZero(t, network.Submit(publisher, newServiceReport(1, 0, math.MaxInt64)).RejectionCode, "the key was replaced before the outage")
+	// Under rules 5 the key may report until the horizon has passed its replacement.
+	for version, delay := range map[uint32]time.Duration{4: 0, 5: 38 * time.Second} {
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, version), 5)
+		replaceKey(network)
+		network.AdvanceTime(delay)
+		runLedgerOutage(network, 200*time.Second)
+		require.NotZero(t, network.Submit(publisher, newServiceReport(1, 0, math.MaxInt64)).RejectionCode, "the key was replaced before the outage")
+	}
 }
 
 func TestOutageLeavesTheEpochBeforeItOpenToClaims(t *testing.T) {

@@ -86,8 +86,18 @@ func (s *State) suspendSubstitutedRelays() {
 func (s *State) removeDormantMembers() {
 	windowMs := rules.WindowEpochs * s.parameters.EpochMs
 	for _, relayID := range s.absentRelays.getSorted() {
-		if r := lookUp(s.relays, relayID); s.isDormant(r) && s.isAbsentFor(r, windowMs) && !s.hasSharedOutage(r, windowMs) {
+		r := lookUp(s.relays, relayID)
+		if isRemoved := r.NeverSeen && s.rules.version >= 5; !isRemoved && s.isDormant(r) && s.isAbsentFor(r, windowMs) && !s.hasSharedOutage(r, windowMs) {
 			s.mutateRelay(r, func() { r.NeverSeen = true })
+		}
+	}
+}
+
+// listDormantRelaysAsAbsent runs at the activation of rules 5. Rules 4 take those relays out of absentRelays.
+func (s *State) listDormantRelaysAsAbsent() {
+	for _, r := range s.relays.elements {
+		if s.isListedAsAbsent(r) {
+			s.absentRelays.add(r.getID())
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -156,4 +157,24 @@ func TestConfirmedDropperCannotLeaveByStayingAbsent(t *testing.T) {
 	n.startFault(n.accusedID, relayFault{})
 	n.runAudits(epochLength)
 	n.requireStatus(relayEjected)
+}
+
+func TestDormantRelayGetsASubstitute(t *testing.T) {
+	runDormancy := func(network *statetest.Network) *statetest.Network {
+		populateAndLaunch(network, 9, newOrder("quotes", 9, 900, 1<<30)).Silent[9] = true
+		network.AdvanceEpochs(4)
+		return network
+	}
+	isSubstituted := func(network *statetest.Network) bool {
+		network.JoinRelays(1, largeStake)
+		network.AdvanceTime(epochLength / 4)
+		return network.GetRelay(10).StreamCount == 1 && network.GetRelay(9).Status == relaySuspended && network.GetStatus().AbsentRelayCount == 1 &&
+			!slices.Contains(network.GetMembership().RelayIds, 9)
+	}
+	requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool { return isSubstituted(runDormancy(network)) })
+
+	upgraded := runDormancy(statetest.NewNetworkWithRules(t, epochLength, 4))
+	upgraded.MustSubmit(admin, &apiv1.ActivateRules{Version: 5})
+	upgraded.AdvanceEpochs(1)
+	require.True(t, isSubstituted(upgraded))
 }

@@ -113,6 +113,10 @@ func (l payLedger) CountUnobservedMs(startMs, endMs int64) int64 {
 
 func (l payLedger) GetUnobservedEndMs() int64 { return l.state.getUnobservedEndMs() }
 
+func (l payLedger) FindSharedOutage() (maxRoundCount uint64, isOutage bool) {
+	return l.state.findSightingOutage()
+}
+
 func (l payLedger) AwaitsServiceReports() bool { return l.state.awaitsServiceReports() }
 
 func (l payLedger) GetJoinedEpochs(epoch uint64) (firstEpoch, lastEpoch uint64) {

@@ -36,7 +36,11 @@ func (s *State) unindexPublisher(published *stream) {
 func (s *State) releasePublisher(key identity.PublicKey, sponsorID uint32) {
 	delete(s.streamsByPublisher, key)
 	delete(s.liveStreamCounts, key)
+	previous := s.publishers[key]
 	s.publishers[key] = &statepb.PublisherRecord{Key: key.Bytes(), SponsorId: sponsorID}
+	if s.rules.version >= 5 {
+		s.publishers[key].ReportsServiceUntilMs = previous.GetReportsServiceUntilMs()
+	}
 	if s.rules.version >= RemovalRulesVersion {
 		s.publishers[key].ReleaseEpoch = s.header.Epoch
 	}

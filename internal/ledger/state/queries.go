@@ -66,7 +66,7 @@ func (s *State) getSettledStatus() *apiv1.NetworkStatus {
 		RevealedRound:      s.header.RevealedRound,
 		SettledEpoch:       max(s.header.Epoch, 1) - 1,
 		ActiveRelayCount:   s.totals.activeRelayCount,
-		AbsentRelayCount:   s.totals.absentRelayCount,
+		AbsentRelayCount:   uint32(len(s.absentRelays)),
 		OpenStreamCount:    s.totals.openStreamCount,
 		OpenCaseCount:      uint32(s.court.GetOpenCaseCount()),
 		TotalStake:         s.totals.memberStake,
@@ -259,6 +259,8 @@ func newEndpoint(record *apiv1.Relay) *apiv1.RelayEndpoint {
 		Address:      record.Address,
 		WebsocketUrl: record.WebsocketUrl,
 		Capacity:     record.Capacity,
+
+		FormerCapacity: record.FormerCapacity,
 	}
 }
 

@@ -43,6 +43,12 @@ func (r *relay) countsAsAbsent() bool {
 	return r.Record.Absent && (r.isMember() || r.AwaitsFirstKeepalive && r.Record.Status == statusActive)
 }
 
+// isListedAsAbsent adds, under rules 5, a relay that has left the jury pool for its absence. It may still hold positions.
+func (s *State) isListedAsAbsent(r *relay) bool {
+	status := r.Record.Status
+	return r.countsAsAbsent() || s.rules.version >= 5 && r.Record.Absent && r.HeardAtMs != 0 && (status == statusActive || status == statusSuspended)
+}
+
 // isAssignable disregards presence before the launch, so that a network can be set up before its relays start.
 func (s *State) isAssignable(r *relay) bool {
 	return r.Record.Status == statusActive && r.getQualifyingStake() >= s.parameters.MinStake &&
@@ -102,7 +108,7 @@ func (s *State) indexRelay(r *relay, poolIndex int) {
 	if r.Record.NoticeEndsAtMs != 0 {
 		s.leavingRelays.add(r.getID())
 	}
-	if r.countsAsAbsent() {
+	if s.isListedAsAbsent(r) {
 		s.absentRelays.add(r.getID())
 	}
 }

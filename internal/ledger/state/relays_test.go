@@ -155,3 +155,17 @@ func TestSilenceIsCountedAgainAfterALedgerOutage(t *testing.T) {
 		network.ReportPresence()
 	}
 }
+
+func TestRouteKeepsAFormerCapacityWhileItsTicketsLast(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	relayID := getHolder(network, 1, 0)
+	var capacities [][2]uint32
+	for _, declared := range []uint32{500, 500, 100, 100, 100, 100, 100, 100} {
+		network.MustSubmit(owner, &apiv1.UpdateRelay{RelayId: uint32(relayID), Address: "127.0.0.1:7004", Capacity: declared})
+		network.AdvanceEpochs(1)
+		endpoint := network.GetStreamRoute(1).Relays[0]
+		capacities = append(capacities, [2]uint32{endpoint.Capacity, endpoint.FormerCapacity})
+		require.NoError(t, network.CheckInvariants())
+	}
+	require.Equal(t, [][2]uint32{{0, 0}, {500, 16_000}, {500, 16_000}, {100, 16_000}, {100, 16_000}, {100, 16_000}, {100, 16_000}, {100, 0}}, capacities)
+}

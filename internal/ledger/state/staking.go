@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
@@ -160,11 +161,27 @@ func (s *State) changeCapacity(record *apiv1.Relay, declared uint32) {
 // applyDueCapacities runs at the start of an epoch.
 func (s *State) applyDueCapacities() {
 	for _, r := range s.relays.elements {
-		if record := r.Record; record.NextCapacity != 0 && s.header.Epoch >= record.NextCapacityEpoch {
+		record := r.Record
+		if record.FormerCapacity != 0 && s.header.Epoch >= record.FormerCapacityEpoch {
+			record.FormerCapacity, record.FormerCapacityEpoch = 0, 0
+			s.markEndpointChanged(r)
+		}
+		if record.NextCapacity != 0 && s.header.Epoch >= record.NextCapacityEpoch {
+			s.retainFormerCapacity(record)
 			record.Capacity, record.NextCapacity, record.NextCapacityEpoch = record.NextCapacity, 0, 0
 			s.markEndpointChanged(r)
 		}
 	}
+}
+
+// retainFormerCapacity precedes a decrease. Covered tickets last for a lease, and an issuer may learn of the decrease up to an epoch late.
+func (s *State) retainFormerCapacity(record *apiv1.Relay) {
+	if s.rules.version < 5 {
+		return
+	}
+	leaseMs, epochMs := genesis.GetMaxLeaseDuration(protocol.GetEpochLength(s.parameters)).Milliseconds(), s.parameters.EpochMs
+	record.FormerCapacity = max(record.FormerCapacity, protocol.GetRelayCapacity(record.Capacity))
+	record.FormerCapacityEpoch = s.header.Epoch + 1 + uint64((leaseMs+epochMs-1)/epochMs)
 }
 
 // replaceNodeKey is allowed during a case, because a leaked key cannot wait. Seats, flags and cases name the relay's ID.

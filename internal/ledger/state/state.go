@@ -74,7 +74,7 @@ type State struct {
 type totals struct {
 	activeRelayCount      uint32
 	maintenanceRelayCount uint32
-	absentRelayCount      uint32
+	absentRelayCount      uint32 // Those of absentRelays for which countsAsAbsent is true.
 	memberStake           uint64
 	absentStake           uint64
 	stakedRelayCount      int

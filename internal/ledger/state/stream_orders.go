@@ -40,6 +40,9 @@ func (s *State) createStreams(signer identity.PublicKey, orders []*apiv1.StreamO
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkBudget(owner, uint64(cost)); err != nil {
+		return nil, err
+	}
 	fee := s.getRegistrationFee(s.rules.streamIDPrice, len(owner.streamIDs), addedCount)
 	if balance := s.balances[signer]; fee > 0 && balance < addSaturating(uint64(cost), fee) {
 		return nil, transaction.Reject(transaction.InsufficientFunds,

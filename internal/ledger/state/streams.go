@@ -31,10 +31,11 @@ func (t *stream) isOpen() bool { return t.Record.Status == apiv1.StreamStatus_ST
 // isLive reports whether the stream is open, or closed and waiting for its refund.
 func (t *stream) isLive() bool { return t.Record.Status != apiv1.StreamStatus_STREAM_STATUS_CLOSED }
 
-// addFunding takes an amount that the caller has debited from the sponsor's account.
+// addFunding takes an amount that the caller has passed to checkBudget, and debited from the sponsor's account.
 func (s *State) addFunding(funded *stream, amount uint64) {
 	owner := lookUp(s.sponsors, funded.Record.SponsorId)
 	funded.addDeposit(amount)
+	s.chargeBudget(owner, amount)
 	s.updatePositionLoad(funded)
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, funded.Record.Id))
 }
@@ -129,6 +130,9 @@ func (s *State) topUpStream(signer identity.PublicKey, topUp *apiv1.TopUpStream)
 	if err != nil {
 		return err
 	}
+	if err := s.checkBudget(lookUp(s.sponsors, funded.Record.SponsorId), topUp.Amount); err != nil {
+		return err
+	}
 	if err := s.debitAccount(signer, topUp.Amount); err != nil {
 		return err
 	}
@@ -180,6 +184,7 @@ func (s *State) stopStream(closed *stream) {
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
 	s.setTraffic(closed, record.MessagesPerEpoch, nil)
+	s.court.RemoveClosedDeliveries()
 	record.UnweightedCoveredCounts = nil
 	record.IssuerAudiences = nil
 	record.Status, record.NextPayPerEpoch, record.NextRelayCount = apiv1.StreamStatus_STREAM_STATUS_CLOSING, 0, 0

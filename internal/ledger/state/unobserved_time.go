@@ -79,8 +79,15 @@ func (s *State) reportService(signer identity.PublicKey, records []*apiv1.Servic
 	}
 	for _, record := range records {
 		for _, streamID := range record.StreamIds {
-			if served := lookUp(s.streams, streamID); served != nil && s.isServiceWitness(served, signer) {
+			served := lookUp(s.streams, streamID)
+			if served == nil {
+				continue
+			}
+			if endMs := s.findReportableEnd(served, signer); endMs >= record.Period.GetEndMs() && endMs != 0 {
 				s.pay.RecordService(served.StreamState, record)
+			} else if endMs != 0 {
+				period := &apiv1.Period{StartMs: record.Period.StartMs, EndMs: endMs}
+				s.pay.RecordService(served.StreamState, &apiv1.ServiceRecord{RelayId: record.RelayId, Period: period})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -291,4 +292,6 @@ func (s *State) activateRules4() {
 // activateRules5 converts a state of rules 4.
 func (s *State) activateRules5() {
 	s.court.ActivateRules5()
+	s.listDormantRelaysAsAbsent()
+	evidence.New(payLedger{s}).ActivateRules5()
 }

@@ -122,6 +122,7 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 	if body := entry.Transaction.Body; body != nil {
 		if m.checkTransaction(entry.Transaction.Signer, body, applied.Result) {
 			m.observeVote(entry.Transaction.Signer, body.GetCastVote())
+			m.checkFunding(body)
 		}
 	} else if applied.Ignored == nil {
 		m.checkBeaconEntry(entry.Message)

@@ -13,6 +13,23 @@ type budgetModel struct {
 	spent uint64
 }
 
+// checkFunding takes an accepted transaction. From rules 5 on the money that it moves into deposits counts toward the budget.
+func (m *model) checkFunding(body *apiv1.TransactionBody) {
+	b, ledger, amount := &m.accounts.budget, m.reference.GetState(), body.GetTopUpStream().GetAmount()
+	for _, order := range body.GetCreateStreams().GetStreams() {
+		amount += order.TotalFunding
+	}
+	if amount == 0 || b.terms == nil || ledger.GetRulesVersion() < 5 {
+		return
+	}
+	if month := ledger.GetTime().Time().UTC().Format("2006-01"); month > b.month {
+		b.month, b.spent = month, 0
+	}
+	if b.spent += amount; b.spent > b.terms.MonthlyLimit && b.terms.MonthlyLimit != 0 {
+		m.world.fail("budget", "funding of %d raises the spending to %d, above the budget {%v}", amount, b.spent, b.terms)
+	}
+}
+
 // checkBudget takes the events of an entry with settlements, before their charges are checked. Only the state says how the
 // funding was divided among the streams.
 func (m *model) checkBudget(events []*apiv1.Event) {

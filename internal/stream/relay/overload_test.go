@@ -19,6 +19,17 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
+func TestRelayAdmitsItsFormerCapacity(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.Relays[0].Capacity, route.Relays[0].FormerCapacity = 1, 2 })
+	for range 2 {
+		f.subscribeAs(0, f.issueTicket(identity.GenerateKey(), 0, 3*testEpochLength), nil)
+	}
+	_, err := f.trySubscribe(0, f.issueTicket(identity.GenerateKey(), 0, 3*testEpochLength), &apiv1.Subscribe{})
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
+}
+
 func TestFullRelayDisplacesLongTicketsAndThenBackupLinks(t *testing.T) {
 	t.Parallel()
 	const primarySlot, backupSlot = 0, 1

@@ -141,7 +141,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 		if r, err := s.decodeRoute(encoded); err != nil {
 			s.config.Logger.Warn("ignoring route with an invalid key", "stream", encoded.GetStreamId(), "error", err)
 		} else if own := r.findRelay(s.nodeKey); own != nil {
-			assigned[r.tickets.ID], declaredCapacity = r, max(declaredCapacity, own.GetCapacity())
+			assigned[r.tickets.ID], declaredCapacity = r, max(declaredCapacity, protocol.GetRelayCapacity(own.GetCapacity()), own.GetFormerCapacity())
 		}
 	}
 

@@ -97,6 +97,9 @@ type Ledger interface {
 	CountUnobservedMs(startMs, endMs int64) int64
 	// GetUnobservedEndMs returns the end of the last listed outage, or 0.
 	GetUnobservedEndMs() int64
+	// FindSharedOutage reports whether so many relays lack sightings that the publishers should report. maxRoundCount is the
+	// longest time for which such an outage counts, or 0 if there is none.
+	FindSharedOutage() (maxRoundCount uint64, isOutage bool)
 	// AwaitsServiceReports reports whether the last outage is too recent for every publisher to have reported.
 	AwaitsServiceReports() bool
 

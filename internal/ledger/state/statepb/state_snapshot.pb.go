@@ -721,11 +721,13 @@ func (x *JoinedEpochs) GetLastEpoch() uint64 {
 
 // UnobservedPeriod is an outage of the ledger. Evidence of service in it is accepted up to last_round.
 type UnobservedPeriod struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Period        *v1.Period             `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
-	LastRound     uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Period    *v1.Period             `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	LastRound uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// Rules 5. The rounds of shared outages that have been added to last_round.
+	PausedRoundCount uint64 `protobuf:"varint,3,opt,name=paused_round_count,json=pausedRoundCount,proto3" json:"paused_round_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UnobservedPeriod) Reset() {
@@ -768,6 +770,13 @@ func (x *UnobservedPeriod) GetPeriod() *v1.Period {
 func (x *UnobservedPeriod) GetLastRound() uint64 {
 	if x != nil {
 		return x.LastRound
+	}
+	return 0
+}
+
+func (x *UnobservedPeriod) GetPausedRoundCount() uint64 {
+	if x != nil {
+		return x.PausedRoundCount
 	}
 	return 0
 }
@@ -1117,7 +1126,10 @@ type RelayState struct {
 	ServingTime     []int64 `protobuf:"varint,104,rep,packed,name=serving_time,json=servingTime,proto3" json:"serving_time,omitempty"`
 	MaintenanceTime []int64 `protobuf:"varint,105,rep,packed,name=maintenance_time,json=maintenanceTime,proto3" json:"maintenance_time,omitempty"`
 	// Rules 4. See Payment. It is 0 outside a settlement.
-	UndecidedMs   int64 `protobuf:"varint,106,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	UndecidedMs int64 `protobuf:"varint,106,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	// Rules 5. A timeset.Set of the time that no payment lists as unpaid, although sightings may not cover it: settled
+	// ledger outages, and what publishers' reports have paid.
+	CreditedTime  []int64 `protobuf:"varint,107,rep,packed,name=credited_time,json=creditedTime,proto3" json:"credited_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1428,13 @@ func (x *RelayState) GetUndecidedMs() int64 {
 		return x.UndecidedMs
 	}
 	return 0
+}
+
+func (x *RelayState) GetCreditedTime() []int64 {
+	if x != nil {
+		return x.CreditedTime
+	}
+	return nil
 }
 
 // StakeReduction is stake that returns to its owner at the start of epoch.
@@ -2486,6 +2505,7 @@ type PublisherRecord struct {
 	// Time of the last empty ReportPublishRates.
 	HeartbeatMs int64 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// Rules 3. Until then a key that was replaced just after a ledger outage may report the service during it.
+	// Under rules 5 it is the time of the key's last replacement, and the key may report until the horizon has passed that.
 	ReportsServiceUntilMs int64 `protobuf:"varint,4,opt,name=reports_service_until_ms,json=reportsServiceUntilMs,proto3" json:"reports_service_until_ms,omitempty"`
 	// Rules 4. The epoch in which the key lost its last stream.
 	ReleaseEpoch  uint64 `protobuf:"varint,120,opt,name=release_epoch,json=releaseEpoch,proto3" json:"release_epoch,omitempty"`
@@ -3033,11 +3053,12 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\"`\n" +
+	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\"\x8e\x01\n" +
 	"\x10UnobservedPeriod\x12-\n" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x02 \x01(\x04R\tlastRound\"\xdc\x01\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x12,\n" +
+	"\x12paused_round_count\x18\x03 \x01(\x04R\x10pausedRoundCount\"\xdc\x01\n" +
 	"\vPendingDraw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12<\n" +
 	"\n" +
@@ -3065,7 +3086,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xa8\r\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xcd\r\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -3109,7 +3130,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\ftracked_time\x18g \x03(\x03R\vtrackedTime\x12!\n" +
 	"\fserving_time\x18h \x03(\x03R\vservingTime\x12)\n" +
 	"\x10maintenance_time\x18i \x03(\x03R\x0fmaintenanceTime\x12!\n" +
-	"\fundecided_ms\x18j \x01(\x03R\vundecidedMsJ\x04\b\x14\x10\x15\">\n" +
+	"\fundecided_ms\x18j \x01(\x03R\vundecidedMs\x12#\n" +
+	"\rcredited_time\x18k \x03(\x03R\fcreditedTimeJ\x04\b\x14\x10\x15\">\n" +
 	"\x0eStakeReduction\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x01\n" +

@@ -262,6 +262,7 @@ func (m *UnobservedPeriod) CloneVT() *UnobservedPeriod {
 	r := new(UnobservedPeriod)
 	r.Period = m.Period.CloneVT()
 	r.LastRound = m.LastRound
+	r.PausedRoundCount = m.PausedRoundCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -467,6 +468,11 @@ func (m *RelayState) CloneVT() *RelayState {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MaintenanceTime = tmpContainer
+	}
+	if rhs := m.CreditedTime; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CreditedTime = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1478,6 +1484,9 @@ func (this *UnobservedPeriod) EqualVT(that *UnobservedPeriod) bool {
 	if this.LastRound != that.LastRound {
 		return false
 	}
+	if this.PausedRoundCount != that.PausedRoundCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1875,6 +1884,15 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 	}
 	if this.UndecidedMs != that.UndecidedMs {
 		return false
+	}
+	if len(this.CreditedTime) != len(that.CreditedTime) {
+		return false
+	}
+	for i, vx := range this.CreditedTime {
+		vy := that.CreditedTime[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3560,6 +3578,11 @@ func (m *UnobservedPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausedRoundCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedRoundCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRound))
 		i--
@@ -3841,21 +3864,14 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UndecidedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndecidedMs))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xd0
-	}
-	if len(m.MaintenanceTime) > 0 {
+	if len(m.CreditedTime) > 0 {
 		var pksize2 int
-		for _, num := range m.MaintenanceTime {
+		for _, num := range m.CreditedTime {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.MaintenanceTime {
+		for _, num1 := range m.CreditedTime {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -3869,16 +3885,23 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0xca
+		dAtA[i] = 0xda
 	}
-	if len(m.ServingTime) > 0 {
+	if m.UndecidedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndecidedMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.MaintenanceTime) > 0 {
 		var pksize4 int
-		for _, num := range m.ServingTime {
+		for _, num := range m.MaintenanceTime {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num1 := range m.ServingTime {
+		for _, num1 := range m.MaintenanceTime {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
@@ -3892,16 +3915,16 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0xca
 	}
-	if len(m.TrackedTime) > 0 {
+	if len(m.ServingTime) > 0 {
 		var pksize6 int
-		for _, num := range m.TrackedTime {
+		for _, num := range m.ServingTime {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num1 := range m.TrackedTime {
+		for _, num1 := range m.ServingTime {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
@@ -3915,16 +3938,16 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0xba
+		dAtA[i] = 0xc2
 	}
-	if len(m.SettledTime) > 0 {
+	if len(m.TrackedTime) > 0 {
 		var pksize8 int
-		for _, num := range m.SettledTime {
+		for _, num := range m.TrackedTime {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num1 := range m.SettledTime {
+		for _, num1 := range m.TrackedTime {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
@@ -3938,16 +3961,16 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0xb2
+		dAtA[i] = 0xba
 	}
-	if len(m.CoveredTime) > 0 {
+	if len(m.SettledTime) > 0 {
 		var pksize10 int
-		for _, num := range m.CoveredTime {
+		for _, num := range m.SettledTime {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num1 := range m.CoveredTime {
+		for _, num1 := range m.SettledTime {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
@@ -3958,6 +3981,29 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j9++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.CoveredTime) > 0 {
+		var pksize12 int
+		for _, num := range m.CoveredTime {
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize12
+		j11 := i
+		for _, num1 := range m.CoveredTime {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j11++
+			}
+			dAtA[j11] = uint8(num)
+			j11++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -4189,22 +4235,22 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.RecentPay) > 0 {
-		var pksize12 int
+		var pksize14 int
 		for _, num := range m.RecentPay {
-			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize12
-		j11 := i
+		i -= pksize14
+		j13 := i
 		for _, num := range m.RecentPay {
 			for num >= 1<<7 {
-				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j11++
+				j13++
 			}
-			dAtA[j11] = uint8(num)
-			j11++
+			dAtA[j13] = uint8(num)
+			j13++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -6041,6 +6087,9 @@ func (m *UnobservedPeriod) SizeVT() (n int) {
 	if m.LastRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRound))
 	}
+	if m.PausedRoundCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PausedRoundCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6311,6 +6360,13 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.UndecidedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndecidedMs))
+	}
+	if len(m.CreditedTime) > 0 {
+		l = 0
+		for _, e := range m.CreditedTime {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8682,6 +8738,25 @@ func (m *UnobservedPeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedRoundCount", wireType)
+			}
+			m.PausedRoundCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedRoundCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10561,6 +10636,82 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 107:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CreditedTime = append(m.CreditedTime, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CreditedTime) == 0 {
+					m.CreditedTime = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CreditedTime = append(m.CreditedTime, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditedTime", wireType)
 			}
 		default:
 			iNdEx = preIndex

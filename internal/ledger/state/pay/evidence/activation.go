@@ -16,9 +16,9 @@ func (s *Rules) Activate(openTenures []pay.OpenTenure) {
 		}
 		openTimes[open.RelayID] = open.Times.Union(openTimes[open.RelayID])
 	}
-	var outages set
+	outages := s.getOutages()
 	for _, outage := range s.header.UnobservedPeriods {
-		s.header.EvidenceGaps, outages = append(s.header.EvidenceGaps, outage.CloneVT()), outages.Add(outage.Period.StartMs, outage.Period.EndMs)
+		s.header.EvidenceGaps = append(s.header.EvidenceGaps, outage.CloneVT())
 	}
 	for served := range s.ledger.IterateStreams() {
 		for position := range served.PeriodStarts {
@@ -50,4 +50,12 @@ func (s *Rules) activateRelay(r *relay, openTime, outages set) {
 	r.CoveredTime, r.SettledTime, r.ServingTime = covered, past.Subtract(openTime), past
 	s.AddRelay(r)
 	s.EndStatusChange(r, s.header.TimeMs)
+}
+
+// ActivateRules5 converts the records of rules 4, between two epochs or before the launch.
+func (s *Rules) ActivateRules5() {
+	outages := s.getOutages()
+	for r := range s.ledger.IterateRelays() {
+		r.CreditedTime = outages.Clip(0, s.getEpochStartMs(s.header.Epoch))
+	}
 }

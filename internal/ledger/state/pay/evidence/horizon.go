@@ -15,11 +15,27 @@ func (s *Rules) BeginSeal(nowMs int64) {
 		return
 	}
 	// A shared outage may be one of the ledger's API. It shows a grace after its start, which the horizon has not passed.
-	if s.header.LastOutageRound != 0 && s.header.LastOutageRound+1 == s.header.SealedRound && s.getGapEndMs() <= s.header.TimeMs {
+	isSharedOutage := s.header.LastOutageRound != 0 && s.header.LastOutageRound+1 == s.header.SealedRound
+	if s.header.RulesVersion >= 5 {
+		var maxRoundCount uint64
+		maxRoundCount, isSharedOutage = s.ledger.FindSharedOutage()
+		s.pauseGaps(maxRoundCount)
+	}
+	if isSharedOutage && s.getGapEndMs() <= s.header.TimeMs {
 		s.addGap(s.header.HorizonMs, s.header.TimeMs+s.parameters.EpochMs/2, nowMs)
 	}
 	if startMs, isOutage := s.FindOutage(nowMs); isOutage {
 		s.RecordOutage(startMs, nowMs)
+	}
+}
+
+// pauseGaps counts this round toward the expiry of no gap, because the publishers may be cut off too. maxRoundCount bounds that
+// for each gap, or repeated outages would hold the horizon, and with it the refunds, back for ever.
+func (s *Rules) pauseGaps(maxRoundCount uint64) {
+	for _, gap := range s.header.EvidenceGaps {
+		if gap.PausedRoundCount < maxRoundCount {
+			gap.PausedRoundCount, gap.LastRound = gap.PausedRoundCount+1, gap.LastRound+1
+		}
 	}
 }
 
@@ -35,11 +51,19 @@ func (s *Rules) RecordOutage(startMs, endMs int64) {
 			continue
 		}
 		// The last settlement has listed the outage's start as undecided, if that lies in its epoch.
-		r.CarriedUnpaidMs -= set(r.ServingTime).Subtract(r.SettledTime).CountWithin(startMs, endMs)
+		r.CarriedUnpaidMs -= set(r.ServingTime).Subtract(r.SettledTime).Subtract(r.CreditedTime).CountWithin(startMs, endMs)
 		if r.HeardRound == r.ContactRound { // Once for each silence, or late rounds would hide it.
 			s.ledger.RestartGrace(r)
 		}
 	}
+}
+
+// getOutages returns the listed unobserved time.
+func (s *Rules) getOutages() (outages set) {
+	for _, outage := range s.header.UnobservedPeriods {
+		outages = outages.Add(outage.Period.StartMs, outage.Period.EndMs)
+	}
+	return outages
 }
 
 func (s *Rules) getGapEndMs() int64 {

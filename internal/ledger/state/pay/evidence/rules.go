@@ -111,7 +111,7 @@ func (s *Rules) CheckInvariants() error {
 		return !slices.ContainsFunc(sets, func(times set) bool { return !times.IsValid() })
 	}
 	for r := range s.ledger.IterateRelays() {
-		if !areValid(r.CoveredTime, r.SettledTime, r.TrackedTime, r.ServingTime, r.MaintenanceTime) {
+		if !areValid(r.CoveredTime, r.SettledTime, r.TrackedTime, r.ServingTime, r.MaintenanceTime, r.CreditedTime) {
 			return fmt.Errorf("relay %d has a malformed set of times", r.Record.Id)
 		}
 		if r.PresenceIndex != 0 && s.presenceIndex.find(r.PresenceIndex) != r {

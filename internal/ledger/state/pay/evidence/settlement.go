@@ -33,9 +33,7 @@ func (s *Rules) MeasureEpoch() pay.MeasureService {
 		Rules: s, startMs: s.getEpochStartMs(s.header.Epoch), endMs: s.header.TimeMs, usualMs: make([]int64, s.ledger.CountRelays()+1),
 		reportedNow: map[sponsorPayKey]set{}, reportedBefore: map[sponsorPayKey]set{},
 	}
-	for _, outage := range s.header.UnobservedPeriods {
-		m.outages = m.outages.Add(outage.Period.StartMs, outage.Period.EndMs)
-	}
+	m.outages = s.getOutages()
 	s.ledger.VisitRelays(m.measureRelay)
 	return m.measureStream
 }
@@ -64,7 +62,7 @@ func (m *measurement) measureRelay(index int, r *relay) {
 	r.PaidMs = paid.CountWithin(m.startMs, m.endMs)
 	unpaid := set(r.TrackedTime).Clip(m.startMs, m.endMs).Subtract(paid).Subtract(m.outages)
 	if !r.Record.Absent {
-		r.UndecidedMs = unpaid.Intersect(r.ServingTime).CountWithin(max(set(r.CoveredTime).GetEnd(), m.header.HorizonMs), m.endMs)
+		r.UndecidedMs = m.countUndecidedMs(r, unpaid)
 	}
 	r.UnpaidMs = unpaid.Count() - r.UndecidedMs
 	if maintenanceMs := set(r.MaintenanceTime).Intersect(unsettled).CountWithin(m.startMs, m.endMs); maintenanceMs > 0 {
@@ -75,11 +73,39 @@ func (m *measurement) measureRelay(index int, r *relay) {
 		m.ledger.EnsureEpochPay(r).UnpaidMs += correctionMs
 	}
 	late := paid.Clip(0, m.startMs)
-	r.CarriedUnpaidMs -= late.Subtract(m.outages).Count()
+	r.CarriedUnpaidMs -= late.Subtract(m.outages).Subtract(r.CreditedTime).Count()
 	for lastEpoch, lateMs := range m.countByEpochPay(late) {
 		if earned := r.FindEpochPay(lastEpoch); earned != nil {
 			earned.PaidMs, earned.UnpaidMs = earned.PaidMs+lateMs, earned.UnpaidMs-lateMs
 		}
+	}
+	if m.header.RulesVersion >= 5 && len(m.outages) > 0 { // A gap can stay listed for longer than its outage.
+		r.CreditedTime = m.outages.Clip(0, m.endMs).Union(r.CreditedTime)
+	}
+}
+
+// countUndecidedMs takes a part of a present relay's uncovered time in this epoch.
+func (m *measurement) countUndecidedMs(r *relay, uncovered set) int64 {
+	return uncovered.Intersect(r.ServingTime).CountWithin(max(set(r.CoveredTime).GetEnd(), m.header.HorizonMs), m.endMs)
+}
+
+// creditReportedTime takes time that a report pays out of the unpaid time of the relay's payment, once for all streams. The
+// EpochPay keeps it, because each sponsor's deductions subtract that sponsor's reports.
+func (m *measurement) creditReportedTime(r *relay, reported set) {
+	added := reported.Subtract(r.CoveredTime).Subtract(r.CreditedTime)
+	if m.header.RulesVersion < 5 || len(added) == 0 {
+		return
+	}
+	r.CreditedTime = added.Union(r.CreditedTime)
+	r.CarriedUnpaidMs -= added.CountWithin(0, m.startMs)
+	current, undecidedMs := added.Clip(m.startMs, m.endMs), int64(0)
+	if !r.Record.Absent {
+		undecidedMs = m.countUndecidedMs(r, current)
+	}
+	r.UndecidedMs -= undecidedMs
+	if unpaidMs := current.Count() - undecidedMs; unpaidMs > 0 {
+		r.UnpaidMs -= unpaidMs
+		m.ledger.EnsureEpochPay(r).UnpaidMs += unpaidMs
 	}
 }
 
@@ -132,6 +158,7 @@ func (m *measurement) newRelayUpdate(charged *stream, openRelays []*relay) func(
 			r, key := m.ledger.GetRelay(report.RelayId), sponsorPayKey{report.RelayId, charged.Record.SponsorId}
 			m.addReportedMs(m.reportedNow, key, set(report.Times).Subtract(r.CoveredTime), 1)
 			m.addReportedMs(m.reportedBefore, key, set(report.SettledTimes).Subtract(r.SettledTime), -1)
+			m.creditReportedTime(r, report.Times)
 		}
 	}
 }
@@ -195,7 +222,7 @@ func (s *Rules) StartEpoch() {
 			r.Court.UnpaidPeriods = slices.Delete(periods, 0, len(periods)-1)
 		}
 		r.SettledTime = set(r.CoveredTime).Clip(0, s.header.TimeMs).Union(r.SettledTime)
-		for _, times := range []*[]int64{&r.CoveredTime, &r.SettledTime, &r.TrackedTime, &r.ServingTime, &r.MaintenanceTime} {
+		for _, times := range []*[]int64{&r.CoveredTime, &r.SettledTime, &r.TrackedTime, &r.ServingTime, &r.MaintenanceTime, &r.CreditedTime} {
 			*times = set(*times).DropBefore(keepFromMs)
 		}
 	})

@@ -1,0 +1,50 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+)
+
+// From rules 5 on, pay finds a shared outage from the sightings alone. The court's rules for one limit its excuses, and would
+// leave served time unpaid.
+
+// maxIsolationEpochs bounds an outage of most of the stake, a day by default. Publishers keep their service for as long.
+const maxIsolationEpochs = 144
+
+// findSightingOutage implements pay.Ledger.FindSharedOutage. Stake that stays absent is dead after rules.WindowEpochs, unless it is
+// the majority: then the ledger may be the one that is cut off, and waits while that stake has positions that reports can pay.
+func (s *State) findSightingOutage() (maxRoundCount uint64, isOutage bool) {
+	unsighted := s.listUnsightedMembers()
+	keepRecent := func(epochCount int64) {
+		maxRoundCount = s.countRounds(epochCount * s.parameters.EpochMs)
+		unsighted = slices.DeleteFunc(unsighted, func(r *relay) bool { return s.header.SealedRound-r.ContactRound > maxRoundCount })
+	}
+	keepRecent(maxIsolationEpochs)
+	if sumStake(unsighted) > s.totals.memberStake/2 && slices.ContainsFunc(unsighted, func(r *relay) bool { return len(r.assignments) > 0 }) {
+		return maxRoundCount, true
+	}
+	if keepRecent(rules.WindowEpochs); s.exceedsColludingStake(unsighted) {
+		return maxRoundCount, true
+	}
+	return 0, false
+}
+
+// listUnsightedMembers returns the absent members, and those whose next sighting may leave a slot uncovered, which is so a little earlier.
+func (s *State) listUnsightedMembers() (unsighted []*relay) {
+	for _, relayID := range s.absentRelays.getSorted() {
+		unsighted = append(unsighted, lookUp(s.relays, relayID))
+	}
+	reachMs := 2 * s.getPresenceIntervalMs() // A sighting covers its slot and the one before it.
+	for element := s.presentRelays.Front(); element != nil; element = element.Next() {
+		r := element.Value.(*relay)
+		if s.header.SealedRound-r.HeardRound < s.countRounds(reachMs) {
+			break
+		}
+		if s.header.TimeMs+2*s.parameters.RoundMs >= timeset.Set(r.CoveredTime).GetEnd()+reachMs {
+			unsighted = append(unsighted, r)
+		}
+	}
+	return slices.DeleteFunc(unsighted, func(r *relay) bool { return !r.isMember() || r.AwaitsFirstKeepalive })
+}
