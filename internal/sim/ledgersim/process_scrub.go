@@ -4,6 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -46,6 +47,10 @@ func (p *process) handleRepair(from protocol.ReplicaID, message *apiv1.RepairMes
 		}
 	} else if message != nil {
 		if answer := p.machine.GetHistory().AnswerRepairRequest(message); answer != nil {
+			// A segment of a node is much longer than an answer, so most answers end inside one.
+			if p.world.hasRetention() && p.world.drawChance(0.5) {
+				answer.Data = answer.Data[:min(len(answer.Data), 1+p.world.random.IntN(historystore.DiskBlockBytes))]
+			}
 			p.sendDirect(from, member.EncodeRepair(answer))
 		}
 	}

@@ -54,8 +54,11 @@ func (d *disk) drawReadError(path string) bool {
 // failReads makes reads fail for a while on any number of nodes, some of which restart. No node counts as having lost data.
 func (f *faultInjector) failReads() {
 	w := f.world
-	fault := &readFault{drawOne(w.scheduler, coldDirectory+"/", coldDirectory, historyDirectory, replicaDirectory, "/"), drawOne(w.scheduler, 1, 0.3, 0.03)}
+	fault := &readFault{drawOne(w.scheduler, coldDirectory, historyDirectory, replicaDirectory, "/"), drawOne(w.scheduler, 1, 0.3, 0.03)}
 	duration, nodeProbability := w.drawDuration(0, 4*time.Second), drawOne(w.scheduler, 0.3, 1)
+	if w.drawChance(0.5) { // That leaves a scrub the time and the peers to fetch old records.
+		fault, duration, nodeProbability = &readFault{coldDirectory + "/", 1}, w.drawDuration(0, 12*time.Second), 0.4
+	}
 	for _, n := range f.listNodes() {
 		if !w.drawChance(nodeProbability) {
 			continue
