@@ -54,7 +54,7 @@ The last four missed two or three, while it took 110 to 470 ms. Three missed slo
 **Find 7.** Two of five ledger nodes were killed 0.4 s after the request for rules 4, and served again 4 s later. For four slots only one member sighted each of the three relays, and rules 4 need two.
 Those still ran befb9ec, which sends its keepalive to a fixed majority and is content with one answer. That is no overload. The released relay cannot change, and the exposure ends with its upgrade.
 
-**Two gaps in other runs** were [false alarms of the simulator](bugs/simulator-rejects-permitted-gaps.md).
+**Two gaps in other runs** were [false alarms of the simulator](bugs/fixed/simulator-rejects-permitted-gaps.md).
 
 ## `honest-partitions`
 

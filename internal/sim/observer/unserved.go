@@ -2,7 +2,9 @@ package observer
 
 import (
 	"slices"
+	"time"
 
+	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
@@ -21,6 +23,7 @@ func (o *Observer) MeasureUnservedPeriods(droppers []workload.Dropper) {
 	downtimes, partitions := o.plan.GetDowntimes(plan.RoleRelay), o.plan.ListPartitions()
 	o.record.UnservedPeriods = map[int][]workload.Interval{}
 	for streamIndex, positions := range o.assignments {
+		publisherSite := o.plan.GetPublisher(streamIndex).Site
 		var dishonest, served []workload.Interval
 		for _, terms := range positions {
 			for index, term := range terms {
@@ -28,13 +31,13 @@ func (o *Observer) MeasureUnservedPeriods(droppers []workload.Dropper) {
 				if !isKnown {
 					continue
 				}
-				period := []workload.Interval{{Start: term.start, End: workload.Never}}
+				period := []workload.Interval{{Start: o.findRouteArrival(term.start, publisherSite, partitions), End: workload.Never}}
 				if index+1 < len(terms) {
-					period[0].End = terms[index+1].start
+					period[0].End = o.findRouteArrival(terms[index+1].start, publisherSite, partitions)
 				}
 				faults := downtimes.ListIntervals(relayIndex)
 				for _, partition := range partitions {
-					if partition.Separates(o.plan.Processes[plan.RoleRelay][relayIndex].Site, o.plan.GetPublisher(streamIndex).Site) {
+					if partition.Separates(o.plan.Processes[plan.RoleRelay][relayIndex].Site, publisherSite) {
 						faults = append(faults, partition.Interval)
 					}
 				}
@@ -51,4 +54,21 @@ func (o *Observer) MeasureUnservedPeriods(droppers []workload.Dropper) {
 			o.record.UnservedPeriods[streamIndex] = unserved
 		}
 	}
+}
+
+// findRouteArrival returns when a publisher in site can learn of a route that changed at changedAt. It uses the former one until then.
+func (o *Observer) findRouteArrival(changedAt time.Duration, site int, partitions []netfault.Partition) time.Duration {
+	var outages []workload.Interval
+	for _, partition := range partitions {
+		if !o.plan.ReachesLedgerMajority(partition, site) {
+			outages = append(outages, partition.Interval)
+		}
+	}
+	for _, outage := range workload.MergeIntervals(outages) {
+		// A change that was observed just after the partition's start can have preceded it.
+		if outage.Widen(-observationSlack, 0).Contains(changedAt) {
+			return outage.End
+		}
+	}
+	return changedAt
 }

@@ -1,7 +1,6 @@
 package observer
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/workload"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestStreamIsUnservedOnlyWithADishonestRelayAndNoReachableHonestOne(t *testing.T) {
@@ -45,24 +43,33 @@ func TestStreamIsUnservedOnlyWithADishonestRelayAndNoReachableHonestOne(t *testi
 	}
 }
 
-func TestStreamStaysUnservedWhileItsPublisherCannotLearnTheNewRoute(t *testing.T) {
-	text := strings.Replace(testScenario, "relays = { count = 2,", "dropper = [{ strategy = \"random\", count = 1, start_min_s = 10, start_max_s = 10 }]\nrelays = { count = 3,", 1)
-	runPlan, err := plan.New(plan.Input{ScenarioText: text, Hosts: []plan.Host{{Name: "127.0.0.1"}}, BasePort: plan.DefaultBasePort})
-	require.NoError(t, err)
-	// The publisher and the dropper, relay 1, are cut off from 40 s to 80 s. The ledger replaces the dropper at 60 s.
-	runPlan.Processes[plan.RolePublisher][0].Site, runPlan.Processes[plan.RoleRelay][0].Site = 0, 0
-	observer := New(runPlan)
-	for index, process := range runPlan.Processes[plan.RoleRelay] {
-		observer.registerRelay(&apiv1.Relay{Id: uint32(index + 1), Address: process.Address})
+func TestCutOffPublisherKeepsItsRoute(t *testing.T) {
+	text := strings.Replace(testScenario, "relays = { count = 2,", "dropper = [{ strategy = \"random\", count = 1, start_min_s = 10, start_max_s = 10 }]\nrelays = { count = 4,", 1)
+	// Site 0 is cut off from 40 s to 80 s. It has the dropper and one honest relay.
+	const dropper, minorityHonest, majorityHonest, substitute = 1, 2, 3, 4
+	for name, test := range map[string]struct {
+		publisherSite int
+		// The second route starts at 60 s.
+		routes   [2][2]uint32
+		expected []workload.Interval
+	}{
+		"the dropper is replaced":      {0, [2][2]uint32{{dropper, majorityHonest}, {substitute, majorityHonest}}, []workload.Interval{{Start: 37 * time.Second, End: 80 * time.Second}}},
+		"the honest relay is replaced": {0, [2][2]uint32{{dropper, minorityHonest}, {dropper, substitute}}, []workload.Interval{{Start: 80 * time.Second, End: 84 * time.Second}}},
+		"the publisher is not cut off": {1, [2][2]uint32{{dropper, minorityHonest}, {dropper, substitute}}, []workload.Interval{{Start: 37 * time.Second, End: 60 * time.Second}}},
+	} {
+		runPlan, err := plan.New(plan.Input{ScenarioText: text, Hosts: []plan.Host{{Name: "127.0.0.1"}}, BasePort: plan.DefaultBasePort})
+		require.NoError(t, err)
+		runPlan.Processes[plan.RolePublisher][0].Site = test.publisherSite
+		observer := New(runPlan)
+		for index, site := range []int{0, 0, 1, 1} {
+			runPlan.Processes[plan.RoleRelay][index].Site = site
+			observer.registerRelay(&apiv1.Relay{Id: uint32(index + 1), Address: runPlan.Processes[plan.RoleRelay][index].Address})
+		}
+		for version, changedAt := range []time.Duration{-workload.Never, time.Minute} {
+			relays := []*apiv1.RelayEndpoint{{RelayId: test.routes[version][0]}, {RelayId: test.routes[version][1]}}
+			observer.RecordRoute(&apiv1.StreamRoute{StreamId: 1, RouteVersion: uint64(version), Relays: relays}, changedAt)
+		}
+		observer.MeasureUnservedPeriods([]workload.Dropper{{RelayIndex: dropper - 1}})
+		require.Equal(t, test.expected, observer.GetRecord().UnservedPeriods[0], name)
 	}
-	observer.RecordRoute(&apiv1.StreamRoute{StreamId: 1, Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {RelayId: 2}}}, -workload.Never)
-	observer.RecordRoute(&apiv1.StreamRoute{StreamId: 1, RouteVersion: 1, Relays: []*apiv1.RelayEndpoint{{RelayId: 3}, {RelayId: 2}}}, time.Minute)
-	observer.MeasureUnservedPeriods([]workload.Dropper{{RelayIndex: 0}})
-	periods := observer.GetRecord().UnservedPeriods[0]
-	require.Len(t, periods, 1)
-	var violation error
-	if periods[0].End < 80*time.Second {
-		violation = fmt.Errorf("the unserved period ends at %v, within the partition", periods[0].End)
-	}
-	expectedfailure.Require(t, "simulator-rejects-permitted-gaps", violation, "ends at 1m0s")
 }

@@ -425,11 +425,36 @@ func TestMissingMessageIsPermittedOnlyWhileItsStreamIsUnserved(t *testing.T) {
 		planted := newResult(t)
 		planted.coordinator.Coordinator.Ledger.UnservedPeriods = map[int][]workload.Interval{0: {{Start: 6 * time.Second, End: 8 * time.Second}}}
 		planted.worker.Measurements.AddToSeries(record.SeriesReceived, test.second/2, -1)
-		planted.worker.Measurements.AddMissingMessages(test.streamIndex, test.second, 1)
+		planted.worker.Measurements.AddMissingMessages(test.streamIndex, test.second, 1, workload.Interval{End: workload.Never})
 		report := planted.judge(t)
 		require.Len(t, report.Violations, test.violationCount, "%+v", test)
 		require.EqualValues(t, 1-test.violationCount, report.UnservedMissingCount)
 		require.Less(t, report.DeliveryRatioMin, 1.0)
+	}
+}
+
+// The stream is unserved from 30 s to 50 s. A heartbeat of 2 s and a deadline of 5 s reveal a concealed message.
+func TestConcealedMessageIsPermittedOnlyInAGapOfTheUnservedPeriod(t *testing.T) {
+	for name, test := range map[string]struct {
+		second         int
+		gapTimes       []time.Duration
+		violationCount int
+	}{
+		"gaps in the period":               {23, []time.Duration{30 * time.Second, 49 * time.Second}, 0},
+		"an honest relay had time for it":  {22, []time.Duration{35 * time.Second}, 1},
+		"published after the period":       {50, []time.Duration{49 * time.Second}, 1},
+		"one gap before the period":        {23, []time.Duration{35 * time.Second, 29 * time.Second}, 1},
+		"one gap after the period":         {23, []time.Duration{50 * time.Second, 35 * time.Second}, 1},
+		"one subscription reported no gap": {23, []time.Duration{35 * time.Second, workload.Never}, 1},
+	} {
+		planted := newResult(t, "[{ count = 1 }]", "[{ count = 1, deadline_s = 5 }]")
+		planted.coordinator.Coordinator.Ledger.UnservedPeriods = map[int][]workload.Interval{0: {{Start: 30 * time.Second, End: 50 * time.Second}}}
+		for index, gapTime := range test.gapTimes {
+			measurements := []*record.Partial{planted.worker, planted.coordinator}[index].Measurements
+			measurements.AddToSeries(record.SeriesReceived, test.second/2, -1)
+			measurements.AddMissingMessages(0, test.second, 1, workload.Interval{Start: gapTime, End: gapTime})
+		}
+		require.Len(t, planted.judge(t).Violations, test.violationCount, name)
 	}
 }
 

@@ -45,6 +45,8 @@ type session struct {
 	lastArrivalAt time.Duration
 	// isAfterGap is true from a reported gap to the next message.
 	isAfterGap bool
+	// gapPeriod spans the times of the gaps since the last message, while isAfterGap is true.
+	gapPeriod workload.Interval
 	// messagePrice is what one message adds to a withholdable series until pricedUntil.
 	messagePrice int64
 	pricedUntil  time.Duration
@@ -82,7 +84,8 @@ func (s *session) runSession(ctx context.Context) {
 		}
 		message, err := subscription.Next(ctx)
 		if _, isGap := errors.AsType[*subscriber.GapError](err); isGap {
-			gapCount, s.isAfterGap = gapCount+1, true
+			gapCount++
+			s.recordGap(host.timeline.GetElapsed())
 			host.logger.Info("a subscription reports a gap", "stream", s.stream.GetName(), "slow", s.planned.IsSlow, "at", host.timeline.GetElapsed(), "error", err)
 			continue
 		}
@@ -173,6 +176,13 @@ func (s *session) recordObligation() {
 	})
 }
 
+func (s *session) recordGap(reportedAt time.Duration) {
+	if !s.isAfterGap {
+		s.isAfterGap, s.gapPeriod.Start = true, reportedAt
+	}
+	s.gapPeriod.End = reportedAt
+}
+
 func (s *session) recordMessage(message subscriber.Message) {
 	host, buckets := s.host, s.host.plan.Buckets
 	arrivalAt := host.timeline.GetElapsed()
@@ -241,6 +251,10 @@ func (s *session) recordMissingMessages(next workload.MessageID) {
 	if isSilent && isSkip && next.Number > previous.Number+1 {
 		s.host.recorder.AddToCounter(record.CounterSilentSkips, int(next.Number-previous.Number-1))
 	}
+	gapPeriod := workload.Interval{End: workload.Never}
+	if s.isAfterGap {
+		gapPeriod = s.gapPeriod
+	}
 	for second := max(previous.Second, s.obligation.firstSecond); second <= next.Second; second++ {
 		count := next.Ordinal
 		if second < next.Second {
@@ -255,7 +269,7 @@ func (s *session) recordMissingMessages(next workload.MessageID) {
 		bucketIndex, _ := buckets.FindIndex(time.Duration(second) * time.Second)
 		s.host.recorder.Update(func(measurements *record.Measurements) {
 			if (!isSilent || time.Duration(second)*time.Second < s.establishedAt) && !buckets.Phases[buckets.List[bucketIndex].PhaseIndex].BestEffort {
-				measurements.AddMissingMessages(s.stream.Index, second, int64(count))
+				measurements.AddMissingMessages(s.stream.Index, second, int64(count), gapPeriod)
 			}
 			if isSkip {
 				measurements.AddToSeries(record.SeriesSkipped, bucketIndex, int64(count))

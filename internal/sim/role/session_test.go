@@ -90,13 +90,21 @@ func TestSessionCountsMissingAndBadMessages(t *testing.T) {
 				}
 			}
 			for index, payload := range test.change(payloads) {
-				tested.isAfterGap = tested.isAfterGap || index == test.gapIndex
+				if index == test.gapIndex {
+					tested.recordGap(time.Second)
+					tested.recordGap(2 * time.Second)
+				}
 				tested.recordMessage(subscriber.Message{Payload: payload, Relay: 1})
 			}
 			tested.recordMissingMessages(workload.MessageID{Second: 10})
 			measured, listedCount := host.recorder.TakeMeasurements(), int64(0)
-			for _, count := range measured.MissingCounts[0] {
+			for second, count := range measured.MissingCounts[0] {
 				listedCount += count
+				expectedPeriod := workload.Interval{Start: time.Second, End: 2 * time.Second}
+				if name == "last lost" {
+					expectedPeriod = workload.Interval{End: workload.Never}
+				}
+				require.Equal(t, expectedPeriod, measured.GapPeriods[0][second])
 			}
 			require.Equal(t, test.listedCount, listedCount)
 			require.Equal(t, test.silentCount, measured.Counters[record.CounterSilentSkips])
