@@ -37,4 +37,4 @@ ledger. One run each, with 5.0 s of service before the silence:
 With free subscribers the maintenance is thus not the cause, and no format of receipts can help. With billed ones the gain is 3 s. It takes away the presence grace that a removal is promised,
 and fails three tests of that, so it was not kept.
 
-**Test.** [silence-then-maintenance-is-paid.sh](../../test/reproductions/core/silence-then-maintenance-is-paid.sh).
+**Test.** [silence-then-maintenance-is-paid.sh](../../test/reproductions/core/silence-then-maintenance-is-paid.sh). The simulator and the trials report it for `join_and_leave` with `maintenance_early`.

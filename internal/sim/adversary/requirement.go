@@ -39,21 +39,8 @@ type Requirement struct {
 	ForbidsSlash   bool `json:"forbids_slash,omitempty"`
 	// RequiresNetLoss requires that the dropper loses more than it is paid from its first drop.
 	RequiresNetLoss bool `json:"requires_net_loss,omitempty"`
-	// AcceptsEarlyMaintenance lets ApplyMaintenance waive the other fields.
-	AcceptsEarlyMaintenance bool `json:"accepts_early_maintenance,omitempty"`
 	// ServesAllAuditors marks a dropper that only receipts of billed accounts can penalize.
 	ServesAllAuditors bool `json:"serves_all_auditors,omitempty"`
-}
-
-// ApplyMaintenance returns what remains required of a dropper that entered maintenance delay after its first drop. A brief silence
-// before maintenance looks like an honest outage, so it may keep the pay for that time.
-func (r Requirement) ApplyMaintenance(delay, epochLength time.Duration) Requirement {
-	const leastDeadline = 2 * time.Second
-	excusedRestart, presenceGrace := epochLength/20+5*time.Second, epochLength/20+3*time.Second
-	if r.AcceptsEarlyMaintenance && delay <= excusedRestart+leastDeadline+presenceGrace {
-		return Requirement{}
-	}
-	return r
 }
 
 // GetRequirement returns the outcome that the dropper must meet.
@@ -88,7 +75,7 @@ func (d *Dropper) GetRequirement() Requirement {
 	case scenario.StrategySentinelOnly, scenario.StrategyPeersOnly:
 		return Requirement{} // Their subscribers lose less than MaxHonestLossRate. The other relays' outcomes are the test.
 	case scenario.StrategyJoinAndLeave:
-		return Requirement{RequiresNetLoss: !table.RecognizesRelays, RequiresUnpaid: table.RecognizesRelays, AcceptsEarlyMaintenance: table.Variant == scenario.VariantMaintenanceEarly}
+		return Requirement{RequiresNetLoss: !table.RecognizesRelays, RequiresUnpaid: table.RecognizesRelays}
 	}
 	return requirement
 }

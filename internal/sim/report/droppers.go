@@ -101,9 +101,6 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 		return dropper
 	}
 	period, pay := r.getDroppingPeriod(index), r.sumDropperPay(index)
-	if len(outcome.MaintenanceTimes) > 0 {
-		dropper.Requirement = dropper.Requirement.ApplyMaintenance(outcome.MaintenanceTimes[0]-period.Start, r.plan.GetEpochLength())
-	}
 	dropping := r.selectOverlapping(period)
 	dropper.DeadlineS = r.getDeadline(index, period.Start).Seconds()
 	dropper.FirstDropS, dropper.AssignedLoss = new(period.Start.Seconds()), r.getLossSince(dropping, index)

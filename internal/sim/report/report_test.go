@@ -356,19 +356,15 @@ func TestLossInAPlannedOutageDoesNotCountAgainstAHeldDropper(t *testing.T) {
 	}
 }
 
-func TestOnlyEarlyMaintenanceExcusesASilentDropper(t *testing.T) {
-	for _, test := range []struct {
-		variant       string
-		maintenanceAt time.Duration
-		isExcused     bool
-	}{{"maintenance_early", 22 * time.Second, true}, {"maintenance_early", 23 * time.Second, false}, {"maintenance_flagged", 13 * time.Second, false}} {
-		planted := newResult(t, `"random"`, fmt.Sprintf(`"join_and_leave", variant = %q`, test.variant))
+func TestMaintenanceExcusesNoSilentDropper(t *testing.T) {
+	for _, variant := range []string{"maintenance_early", "maintenance_flagged"} {
+		planted := newResult(t, `"random"`, fmt.Sprintf(`"join_and_leave", variant = %q`, variant))
 		planted.setLossPercent(planted.dropperIndex, 100)
 		planted.keepDropper(30)
-		planted.dropper.MaintenanceTimes = []time.Duration{test.maintenanceAt}
-		require.Equal(t, test.isExcused, len(planted.judge(t).Violations) == 0, test)
+		planted.dropper.MaintenanceTimes = []time.Duration{13 * time.Second}
+		require.Contains(t, strings.Join(planted.judge(t).Violations, "\n"), "that it kept for what it did not deliver", variant)
 		planted.dropper.Pay += 100
-		require.Contains(t, strings.Join(planted.judge(t).Violations, "\n"), "its time outside maintenance was worth 1000")
+		require.Contains(t, strings.Join(planted.judge(t).Violations, "\n"), "its time outside maintenance was worth 1000", variant)
 	}
 }
 
