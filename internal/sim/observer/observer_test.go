@@ -138,16 +138,23 @@ func TestKeptPayExcludesDeductionsAndForfeits(t *testing.T) {
 }
 
 func TestRecordWaitsUntilTheNextPanelExceptBehindAFollowUpJury(t *testing.T) {
-	for runningKind, expectedStart := range map[apiv1.PanelKind]time.Duration{
-		apiv1.PanelKind_PANEL_KIND_SCREENING: 81 * time.Second, apiv1.PanelKind_PANEL_KIND_FIRST_JURY: 81 * time.Second, apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY: 85 * time.Second,
+	for _, test := range []struct {
+		runningKind   apiv1.PanelKind
+		charge        apiv1.Charge
+		expectedStart time.Duration
+	}{
+		{apiv1.PanelKind_PANEL_KIND_SCREENING, apiv1.Charge_CHARGE_UNAVAILABLE, 81 * time.Second},
+		{apiv1.PanelKind_PANEL_KIND_FIRST_JURY, apiv1.Charge_CHARGE_UNAVAILABLE, 81 * time.Second},
+		{apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY, apiv1.Charge_CHARGE_DROPPING, 81 * time.Second},
+		{apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY, apiv1.Charge_CHARGE_UNAVAILABLE, 85 * time.Second},
 	} {
 		delayed := newHistory(t)
-		delayed.ejection.SentinelEvidence, delayed.ejection.ClosedAtMs = []*apiv1.SentinelEvidence{{FiledAtMs: 1000}}, 10_000
+		delayed.ejection.SentinelEvidence, delayed.ejection.ClosedAtMs = []*apiv1.SentinelEvidence{{FiledAtMs: 1000, Record: &apiv1.SentinelRecord{Charge: test.charge}}}, 10_000
 		delayed.ejection.Panels[0].DrawnAtMs = 8000
-		running := &apiv1.Panel{Kind: runningKind, DrawnAtMs: 500, Seats: []uint32{1}, Votes: []*apiv1.Vote{{CastAtMs: 5000}}}
+		running := &apiv1.Panel{Kind: test.runningKind, DrawnAtMs: 500, Seats: []uint32{1}, Votes: []*apiv1.Vote{{CastAtMs: 5000}}}
 		delayed.ejection.Panels = slices.Insert(delayed.ejection.Panels, 0, running)
-		expected := record.RecordWait{Interval: workload.Interval{Start: expectedStart, End: 88 * time.Second}, RelayIndex: 1, FollowUpTime: expectedStart - 81*time.Second}
-		require.Equal(t, []record.RecordWait{expected}, delayed.observe().RecordWaits, runningKind)
+		expected := record.RecordWait{Interval: workload.Interval{Start: test.expectedStart, End: 88 * time.Second}, RelayIndex: 1, FollowUpTime: test.expectedStart - 81*time.Second}
+		require.Equal(t, []record.RecordWait{expected}, delayed.observe().RecordWaits, test)
 	}
 }
 

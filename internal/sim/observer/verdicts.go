@@ -130,8 +130,8 @@ func (o *Observer) measureRecordWait(closed *apiv1.Case, reportedAt time.Duratio
 			running = panel
 		}
 	}
-	// No false flag can cause a follow-up jury, so a record does not wait because of one while that jury votes.
-	if running.GetKind() == apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY {
+	// No false flag can cause a follow-up jury, which continues the case of a record of declared loss. A record of skips must replace it.
+	if running.GetKind() == apiv1.PanelKind_PANEL_KIND_FOLLOW_UP_JURY && closed.SentinelEvidence[index].GetRecord().GetCharge() == apiv1.Charge_CHARGE_UNAVAILABLE {
 		wait.Start = min(wait.End, max(wait.Start, convertTime(getLastVoteMs(running))))
 	}
 	relayIndex, _ := o.FindRelayIndex(closed.AccusedId) // recordFinalRelay reports an unknown relay.
