@@ -77,8 +77,10 @@ func TestFullScenarioHasTheStatedScale(t *testing.T) {
 	require.InEpsilon(t, 2_000_000, plan.Audience.CountRegularSubscriptions(), 0.001)
 	loads := plan.ListPhaseLoads()
 	require.InEpsilon(t, 300_000, loads[0].DeliveriesPerS, 0.1)
-	publishedLoads := newTestPlan(t, "full-tenth-published.toml", 10).ListPhaseLoads()
-	require.InEpsilon(t, 300_000, 10*publishedLoads[len(publishedLoads)-1].MessagesPerS, 0.1)
+	for name, expectedRate := range map[string]float64{"full-published.toml": 300_000, "full-tenth-published.toml": 30_000} {
+		publishedLoads := newTestPlan(t, name, 997).ListPhaseLoads()
+		require.InEpsilon(t, expectedRate, publishedLoads[len(publishedLoads)-1].MessagesPerS, 0.1, name)
+	}
 	countsByRecognition := map[bool]int{}
 	for _, table := range plan.Scenario.Droppers {
 		countsByRecognition[table.RecognizesAuditors] += table.Count
