@@ -70,13 +70,6 @@ func (r *run) probeWithholding(ctx context.Context) error {
 			return err
 		}
 		excludedIDs = append(excludedIDs, ids[0])
-		// An epoch's claim ends with its last unanswered dial, so one dial of 5 s across an epoch's end can hide most of so short an
-		// outage. The first lies within an epoch, and the second ends just after one.
-		phase := r.epoch / 20
-		if killsIssuer {
-			phase = r.epoch / 7
-		}
-		sleepFor(ctx, r.epoch-(time.Since(r.launchTime)-phase)%r.epoch)
 		outage, err := r.interruptRelay(ctx, r.relays[ids[0]-1], "partition", r.epoch*9/10, false)
 		outage.IsOnlyFault = true
 		appendRecord(r, &r.history.RelayOutages, outage)

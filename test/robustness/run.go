@@ -50,7 +50,7 @@ type options struct {
 type run struct {
 	options
 	*cluster.Cluster
-	startTime, launchTime time.Time
+	startTime time.Time
 
 	// nodes holds the current members, and a clone while it runs.
 	nodes      atomic.Pointer[[]*ledgerNode]

@@ -101,8 +101,7 @@ func (r *run) launchNetwork(ctx context.Context) error {
 			return err
 		}
 	}
-	r.launchTime = time.Now().Add(3 * time.Second)
-	return r.submitSetupTransaction(ctx, r.adminKey, client.NewBody(&apiv1.LaunchNetwork{LaunchTimeMs: r.launchTime.UnixMilli()}))
+	return r.submitSetupTransaction(ctx, r.adminKey, client.NewBody(&apiv1.LaunchNetwork{LaunchTimeMs: time.Now().Add(3 * time.Second).UnixMilli()}))
 }
 
 func (s *stream) setPublisherKey(path string) {

@@ -1,10 +1,13 @@
 package subscribercore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Each epoch's claim ends with the last request that the primary left unanswered. Wherever an epoch's end falls, that
@@ -24,4 +27,17 @@ func TestEpochEndShortensAnOutageByAtMostOneDial(t *testing.T) {
 			require.GreaterOrEqual(t, claimed[0]+claimed[1], expected, "downtime %v, firstPart %v", downtime, firstPart)
 		}
 	}
+}
+
+func TestEpochEndShortensNoOutage(t *testing.T) {
+	const downtime = 9 * time.Second
+	sumClaims := func(firstPart time.Duration) time.Duration {
+		claimed := claimOutage(t, behavior{isFrozen: true}, deadline, epochLength-firstPart, epochLength-firstPart+downtime)
+		return claimed[0] + claimed[1]
+	}
+	var violation error
+	if claimed, expected := sumClaims(6*time.Second), min(sumClaims(0), sumClaims(downtime)); claimed < expected {
+		violation = fmt.Errorf("the claims across an epoch's end add up to %v, expected %v as within one epoch", claimed, expected)
+	}
+	expectedfailure.Require(t, "epoch-end-shortens-claimed-outage", violation, "the claims across an epoch's end")
 }
