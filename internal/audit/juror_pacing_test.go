@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // measureSpentShare returns the mean part of their budget that seats with expectedFinding spent on fastStream. Its
@@ -50,14 +52,28 @@ func newBriefSampleModel(relay modelRelay, seed int) *auditModel {
 	return newAuditModel([]modelPosition{{stream: modelStream{frameInterval: 6 * time.Millisecond}, relay: relay, subscriberCount: 40}}, seed)
 }
 
+func missesRefusingRelay(dialFailureRate float64, seatMessages uint32, seed int) bool {
+	model := newBriefSampleModel(modelRelay{}, seed)
+	model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
+	return !model.runCase(newJuryCase(totalHint, seatMessages))
+}
+
 func TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups(t *testing.T) {
+	const seedCount = 100
 	for dialFailureRate, maxMissRate := range map[float64]float64{0.2: 0.03, 0.5: 1.0 / 3} {
-		requireRateBound(t, maxMissRate, 100, func(seed int) bool {
-			model := newBriefSampleModel(modelRelay{}, seed)
-			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
-			return !model.runCase(newJuryCase(totalHint, 400))
-		})
+		requireRateBound(t, maxMissRate, seedCount, func(seed int) bool { return missesRefusingRelay(dialFailureRate, 400, seed) })
 	}
+	missCount := 0
+	for seed := range seedCount {
+		if missesRefusingRelay(0.5, 250, seed) {
+			missCount++
+		}
+	}
+	var violation error
+	if missCount > seedCount/3 {
+		violation = fmt.Errorf("a seat with 250 messages missed the relay in %d of %d cases, expected at most a third", missCount, seedCount)
+	}
+	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", violation, "missed the relay")
 }
 
 func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {

@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load during a network's first epoch, and while a jury runs in a network with under about 100,000 deliveries an epoch. Receipts, which arrive unasked, can also take it just over 1% when many relays drop.
+Known issue (Droppers): Audit traffic exceeds 1% after a deep fall in load during a network's first epoch, and while a jury runs in a network with under about 100,000 deliveries an epoch.
 
 **Found by.** The statistical trials.
 
@@ -17,4 +17,5 @@ The experiment `serves-nobody-10`, with 240,000 deliveries an epoch, reached 1.0
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time. `TestSmallNetworkKeepsItsPromises/deep_fall_in_load` is its control.
 
-**Receipts.** `scenarios/adversaries/recognized-auditors-partition.toml` had [1.06%](../trials-and-machines.md#a-former-counters-claims-on-real-processes), and the full-scale run at a050a4fd [1.05%](../full-scale.md#the-second-run-of-three-epochs).
+**Other causes.** [Receipts](receipts-exceed-audit-budget.md) have their own file. By reading, no budget pays for the backlog that a relay sends to a peer or a seat, and without a sentinel the running panels can spend
+1.5 capacities after a total fall in load. No run has exceeded 1% for those alone, so they have no test.

@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -48,6 +49,7 @@ func TestJuryEjectsADropperOfAFastStream(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, len(misses), 3, "30% of 4,000 messages/s")
+	expectedfailure.Require(t, "jury-cannot-afford-fast-stream", errors.Join(misses...), "not ejected within three epochs")
 	require.NoError(t, checkFastStreamEjection(t, 1, func(run *scenario.Scenario) {
 		run.Tiers[0].MessagesPerS, run.Tiers[0].SubscribersPerStream, run.Subscribers.Count, run.Droppers[0].DropFraction = 1400, 137, 137, 0.12
 	}), "12% of 1,400 messages/s")

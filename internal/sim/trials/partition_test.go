@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
@@ -31,4 +33,16 @@ func TestPartitionKeepsAuditTrafficUnderItsLimit(t *testing.T) {
 	}
 	auditShare, _ := result.GetAuditShares(window)
 	require.Less(t, auditShare, maxAuditShare)
+}
+
+func TestReceiptsKeepAuditTrafficUnderItsLimit(t *testing.T) {
+	t.Parallel()
+	run := loadShippedScenario(t, "adversaries/recognized-auditors-partition")
+	result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: 1})
+	require.NoError(t, err)
+	var violation error
+	if share, _ := result.GetAuditShares(adversary.PromiseEpochCount * run.Run.EpochS.Duration()); share >= maxAuditShare {
+		violation = fmt.Errorf("audit messages were %.2f%% of the deliveries of three epochs, expected under 1%%", 100*share)
+	}
+	expectedfailure.Require(t, "receipts-exceed-audit-budget", violation, "audit messages were")
 }
