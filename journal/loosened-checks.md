@@ -1,0 +1,149 @@
+# Review of the loosened checks
+
+Many checks were loosened, and many limits documented, after a run had failed. A model that wrote none of them judged each against the [promises](../docs/guarantees.md), at rules 5.
+A check that permitted a broken promise was restored, and what then failed is an open bug with an expected failure. No product code changed. The host's load was about 200, on 32 cores. "Read" means that nothing was run for that row.
+
+## The simulator and its scenarios
+
+| Check | Commit | Verdict | Run |
+|---|---|---|---|
+| The rate of `recognized-auditors-partition` was doubled | 03eb5fd5 | **Restored.** [Receipts break P4](bugs/receipts-exceed-audit-budget.md) | Real processes: 1.25%, and no other violation. Three seeds at each rate in virtual time |
+| A silent relay that enters maintenance early may keep that pay | 03eb5fd5 | **Restored.** Such a relay cannot be ejected, "so it loses pay instead", but nothing was required of it. [It keeps the pay](bugs/silence-then-maintenance-is-paid.md) | Planted violations; the trials' tests |
+| A record's wait for a follow-up jury does not count toward P5 | 03eb5fd5 | **Restored for records of skips,** which must replace that jury. Upheld for declared loss: P5 bounds what "false flags" cause. That wait is [a bug of its own](bugs/record-waits-behind-follow-up-jury.md) | A planted violation; the court's test |
+| `full.toml` and its tenth end before the steps to the `published` load | 03eb5fd5 | **Restored** as `full-published.toml`, since both loads "must hold". The steps were best effort; here every message is owed | Only its plan. It needs a cluster |
+| The judge of P9 rejected two kinds of permitted gap | | **[Corrected](bugs/fixed/simulator-rejects-permitted-gaps.md)** | Five planted violations |
+| A missing message is a warning if its stream had no reachable honest relay | 6722aede | Upheld: no gap "while one reachable relay of the stream is honest". A silent skip is still a violation | Its planted violations |
+| Silent skips count published messages, not scheduled ones | 935c962d | Upheld: P9 covers a message "that the publisher saw confirmed" | Its tests |
+| After a silence of all issuers a join may take as long again | 666889e3, df11a815 | Upheld: P9 covers what "lies above a subscription's start", and P7 needs parties that "reach one another". No promise bounds a join | Its tests |
+| P4 divides by the deliveries of a window one epoch earlier, if they are more | 5e224ed6 | Upheld: "after a fall in load, the window also includes the epoch that funded it". The divisor is three epochs' deliveries, less than those of all four | Read |
+| A dropper's loss leaves out planned faults | 03eb5fd5 | Upheld: P3 counts loss "outside excused downtime". A window that is mostly disturbed counts whole | Its planted violations |
+| `websocket_only` may be held | 03eb5fd5 | Upheld: P3 starts at a loss of "at least 10%", and 11% is still a violation | Its planted violations |
+| `overload.toml` has other phases, and the script on goodput is gone | 420b1e36 | Upheld: no promise names goodput past saturation, and the new last phase owes every message. **No test would notice a fall in goodput;** only the benchmark shows it | Read |
+| The full scenarios' devices arrive over 60 s, each with its own client | 9adeb83c | Upheld: that is the set-up, and harder than shared requests. Runs that were cut short, or left out noisy machines, show only what they ran | Read |
+
+## The trials and the audit's tests
+
+| Check | Commit | Verdict | Run |
+|---|---|---|---|
+| 3 of 32 seeds may miss a dropper of 30% of a fast stream | 0516e253 | **Restored** as an expected failure, since P3 needs "99% of trials". [The bug](bugs/jury-cannot-afford-fast-stream.md) is wider than its test showed | 17 of 96 seeds miss; the first 32 happen to have 3 |
+| A seat has 400 messages in place of 250 | fd7c6ec3 | **Restored** as an [expected failure](bugs/failed-lookups-exhaust-small-seat.md). A second such test was reported, and not found | 57 of 100 cases miss |
+| A sentinel may file any number of records of declared loss | fd7c6ec3 | Upheld: they must still eject "within 3 epochs" | Read |
+| The test of small seats and permitted faults was deleted | c7ada26a | Upheld: `TestTwoJuriesEjectNoRelayForPermittedFaults` runs the same relays against the new juries, also with 120 messages | Read |
+| Declared gaps in epochs of 40 s may miss 13 of 32 | 0b931771, 4a959447 | Upheld: any miss is the expected failure of an [open bug](bugs/short-epochs-hide-partial-downtime.md), and 13 only keeps it from growing | 7 of 32 miss |
+| The demo without a sentinel may miss 3 of 300 | e5457188, 5e224ed6 | Upheld: "at least 99% of trials". Any miss is still an expected failure | Its tests |
+| A violation in any of eight seeds shows an open bug; colluders refuse for 30% of the time | b33caba3, 016eadc9 | Upheld: one violation breaks a promise, and the former case must now pass | Its tests |
+| Honest peers may lose three deposits in four seeds | 03eb5fd5 | Upheld: the promise is to "bound what an honest flagger can lose", and an acquittal costs the deposit | Seeds 1 to 8: one lost 28. The former check, of seed 1, passes too |
+| A shared outage allows a second jury | 03eb5fd5 | Upheld: the case must still end without an ejection, and both juries together stay under "1e-4 per jury" | Read |
+| The lowest honest pay leaves out relays with planned outages | 43e55f04 | Upheld: P8 lets an outage cost "its pay for that time", and a bad path to the sentinel looks like a dropper, which "loses pay instead". **The price is high:** see the run | Two relays whose path refuses 30% of the sentinel's samples delivered 99.9%, and kept 17% and 27% of their pay |
+| The trials omit faults that virtual time lacks | eb08a15f | Upheld: they list those, and ran no such scenario before. They are no evidence for those faults | Read |
+
+## The history checker
+
+| Check | Commit | Verdict | Run |
+|---|---|---|---|
+| The probes of `withholding` start at two fixed phases | 60948cb5 | **Restored.** "Downtime is excused only if it is unpaid", and [an epoch's end hides some](bugs/epoch-end-shortens-claimed-outage.md) | The model claims 1.68 s for 4 s. Three networks, with six partitions at the avoided phases, passed narrowly |
+| `withholding` counts a deduction from a joined epoch | 96594fb9 | Upheld: the relay lost that pay, after the outage began | Its planted violation |
+| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | FEES |
+| `gaps` permits a possible gap at a start without the ledger | d4e68926, 0e8944a1 | Kept to bound an **[open bug](bugs/start-without-ledger-gives-gap.md),** which now has an expected failure | The publisher's model |
+| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". STARTGAP | Read |
+| A publisher that started in an outage may fail after a restore | eb91d3cf, b3efb5e2, 2b11e965 | Upheld: it confirmed nothing, and says so. P9 covers only what it "saw confirmed" | Its planted violation |
+| `sightings` permits pay for the ends of a stop | 679092cc, 6c0de4ce, c38482eb | Kept to bound an **[open bug](bugs/ends-of-a-stop-are-paid.md),** which now has an expected failure: P6 pays "only for time that it served" | 28 s of each of two stops are paid |
+| `sightings` replaces the bounds on carried and reported service | 3fd2ec3a | Upheld: it bounds both, and each share, by the evidence in the export | Read |
+| `unobserved_time` includes two slots between late rounds | 442f0463 | Kept to bound an **[open bug](bugs/restart-loses-unreported-keepalives.md),** which now has an expected failure | Three nodes |
+| An old disk's outage lasts while all the nodes that the relay knows restart | 432dff4a | Upheld: the relay delivered nothing then, and P8 lets that cost "its pay for that time" | Its planted violations |
+| A dead relay's suspension needs no jury | d41a6a3c | Upheld: P1 is about an "ejection", which never rests on "a missing keepalive" | Read |
+| Refunds of a second sponsor, and `runway_ms`, are not compared | f0e08dbb, c99e3bcb | Upheld: the model has no account for the former, which `conservation` still counts. The latter is no money | Read |
+| No stream flows during an upgrade, and no full run has the four probes | d4e68926, eb91d3cf | Upheld for the cut-over from wire 2. UPGRADE The probes were never in a full run | Read |
+
+## Other tests
+
+| Check | Commit | Verdict | Run |
+|---|---|---|---|
+| `TestRemovedRelayAndStreamStayQueryable` has a timeout for each step | 03eb5fd5 | Upheld: every assertion remains, and no promise bounds the time for 1,800 epochs | Five passes with the race detector, of 40 s each |
+| The test that a prompt offer ends the deferral of TLS was replaced | 03eb5fd5 | Upheld, and stricter: the old one required a timeout that was a bug | The new one fails if a prompt offer, or the expiry, no longer ends the deferral |
+| A case of a slow clock became an expected failure | 03eb5fd5 | Upheld: it was filed as a bug, and the new test is deterministic and allows no error | Five runs |
+| Three vectors of the subscriber were regenerated | 03eb5fd5 | Upheld: they record the core's steps for its port, and their tests' assertions did not change | Each has as many deliveries and gaps as before |
+| Only packages with goroutines or sockets run with the race detector | 71be6b6f, 69fb77de | Upheld: the state's concurrent code has its own run with it. The simulations' workers have none, and are not in the product | RACE |
+| 245 tests were deleted or renamed, with the vectors of wire 2 and 12 scripts | Up to 6e90eaac | **Not judged.** The vectors went with wire 2, and a fix deletes its script. Nobody has compared the 245 bodies with their successors | |
+| Skips | | Upheld: none hides a failure, and CI installs `promtool`. In a shallow checkout the upgrade tests skip, and CI would still pass | Read every `t.Skip` |
+
+## Limits that were documented after a failing run
+
+| Limit | Open bug, or why it is none |
+|---|---|
+| P3 is missed for path faults, and on real machines | [path-fault-droppers-stay](bugs/path-fault-droppers-stay.md) |
+| P3 is missed without a sentinel | [peers-flag-dropper-late](bugs/peers-flag-dropper-late.md) |
+| P3 is missed with short epochs | [short-epochs-hide-partial-downtime](bugs/short-epochs-hide-partial-downtime.md) |
+| The targets for the time to an ejection, and for pay | New: [ejection-and-pay-targets-are-missed](bugs/ejection-and-pay-targets-are-missed.md). Also [allowed-loss-costs-pay](bugs/allowed-loss-costs-pay.md) |
+| A relay that serves only jurors is paid until the sentinel's first failed sample | [scenarios-miss-droppers](bugs/scenarios-miss-droppers.md) |
+| P4's window after a fall in load | None: P4 says so, and no rule keeps 1% of no deliveries |
+| P4's other exceptions | [audit-traffic-exceeds-limit](bugs/audit-traffic-exceeds-limit.md), [idle-tickets-raise-audit-budget](bugs/idle-tickets-raise-audit-budget.md), [audit-tickets-exceed-their-price](bugs/audit-tickets-exceed-their-price.md) |
+| A record "never waits for the budget" | New: [record-waits-behind-follow-up-jury](bugs/record-waits-behind-follow-up-jury.md) |
+| An epoch's end hides a dial's time | New: [epoch-end-shortens-claimed-outage](bugs/epoch-end-shortens-claimed-outage.md) |
+| Two slots between late rounds are unobserved | New: [restart-loses-unreported-keepalives](bugs/restart-loses-unreported-keepalives.md) |
+| The ends of a stop are paid | New: [ends-of-a-stop-are-paid](bugs/ends-of-a-stop-are-paid.md) |
+| Relays of the first two releases are absent from the activation of rules 4 | None: they reach one node, whose word must not move money. Their publishers' reports pay them |
+| No confirmation without the ledger; a reused name's possible gap | New: [start-without-ledger-gives-gap](bugs/start-without-ledger-gives-gap.md) |
+| `--latest --count` never advances | [Fixed](bugs/fixed/exit-among-last-values-repeats-all.md) |
+| A closed stream's refund waits for an outage's reports | None: an earlier refund would leave served time unpaid, or pay more than the deposit |
+| A member that breaks Raft's rules | [member-that-breaks-raft-stops-the-ledger](bugs/member-that-breaks-raft-stops-the-ledger.md) |
+| A lying leader renews a superseded lease | [Fixed](bugs/fixed/restarted-follower-renews-old-lease.md). The other powers of a lying member came from reviews, and are listed below |
+| The bounds of P2 with bad paths, and start modes | [bad-paths-exceed-jury-error](bugs/bad-paths-exceed-jury-error.md), [samples-use-one-start-mode](bugs/samples-use-one-start-mode.md) |
+| Lying customers cost pay | [billed-liars-burn-honest-pay](bugs/billed-liars-burn-honest-pay.md). Colluders' delay, forgotten publisher keys and wrong clocks came from designs, and are listed below |
+
+## Known faults without an open bug
+
+These are recorded only in a guide, a journal entry or the costs of a fix. None has an expected failure.
+
+### A test is possible, and has not been written
+
+Each is a stated limit that a model or a small network could show. Nobody has shown that it has no fix.
+
+| Area | Fault |
+|---|---|
+| Lost messages | Retained messages and last values vanish if all relays of a stopped stream restart at once, in rare cases without a gap. Those of a service key that nobody escrowed, or older than the last four, are unreadable |
+| Ledger | `ledger repair` cannot use a source with a damaged header for a node whose first record is damaged. A majority that starts with its clocks ahead stops the ledger until that time |
+| Pay | A change of the counter loses one counter's claims. With over 1,000 relays two counters can apply an account's limit twice. A third maintenance in an epoch is excused only in part, and an absence between two ticks is not seen |
+| Pay | An honest relay with a bad path to the sentinel loses most of its pay. The court's levy takes up to 1% of all pay |
+| Books | An abridged settlement has no charges for statements. Earnings omit movements of rules 2. The dashboard can name the wrong cause of a fall in pay |
+| Commands | A timed-out command can undo a later one for programs that set no `known_change_count` |
+| Admission | Another sponsor's idle tickets lower a quota. First-stage tickets can displace a quarter of a relay's bandwidth. Two audiences that jump at once can exceed a quota |
+| Streams | Colluders with three quarters of a stream's relays delay it by half of its deadline. A false cursor makes a publisher renumber. A key replacement without a successful `Close` gives a certain gap for unconfirmed lines |
+| Stalls | A join waits for up to 2 minutes after a silence of all issuers. Two daemons with one relay key can both exit. A relay that a panel has seen drop cannot leave while it is unreachable |
+| Keys | Owner and sponsor keys cannot be replaced, and a stolen key decrypts recorded batches. A page that pins only the sponsor key trusts replaced service keys. Another sponsor can register a forgotten publisher key |
+| Droppers | Closing a sample's first link, and silence on the resumed one, voids that sample |
+
+### A test needs a modified node or relay that does not exist
+
+- One lying member can delay transactions as the leader, flood the log, restart key generation, misdate a round, misstate the totals of `status`, and delay a view.
+- Relays that all collude can show an issuer an old frame, and so obtain past payload keys for an admitted account.
+
+### Outside the promises' assumptions, or with a checked argument that no fix exists
+
+A test would assert what is not promised.
+
+- Two lying members, a former majority's keys, a sponsor's false record, and a second outage of an honest relay in three epochs.
+- All founders' hosts rolled back at once; one liar's choice between two values of a round; a dead host and two restarts, until `--lost-members`.
+- A relay that serves every auditor where nobody is billed. Colluders that forge a fault of a link, with a probability of 2e-5.
+- The 1% counts messages; in bytes the audit took 1.4% to 11%. Streams pause for the cut-over from wire 2.
+
+### Seen only at full scale or under overload
+
+They have no reproduction on one machine, and most have no traced cause.
+
+- 273 missing messages of the first full run, and a few in earlier runs whose records were not kept.
+- Short reports after a publisher's restart, unobserved time and deductions without a cause, all on saturated processors. A small relay's 3% of withheld pay in a vacancy has a fix that real processes have not confirmed.
+- 13 juries against honest relays beside 500,000 devices. The handshakes after a publisher's loss. Messages 31 to 48 s late after 200 times the load. Two ledger nodes that briefly lost their majority at a start.
+
+### Speed, platforms and missing runs
+
+A test asserts no speed, and CI runs on Linux.
+
+- The [missed targets](../docs/benchmarks.md), the longer stall after a kill, and one unexplained slow run of a relay.
+- Keepalives wait in TCP's backoff off Linux, or behind a proxy.
+- No run had over 196 machines, or the `published` load on more than a tenth of the network.
+
+## Wrong guesses
+
+- That the avoided phases would fail `withholding` on real processes at once. None of six partitions did, so the bug's test uses the model.
+- That the trials' omitted pay hid a broken promise. It hid a large loss that the promises permit.
