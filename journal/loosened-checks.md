@@ -26,7 +26,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 | Check | Commit | Verdict | Run |
 |---|---|---|---|
 | 3 of 32 seeds may miss a dropper of 30% of a fast stream | 0516e253 | **Restored** as an expected failure, since P3 needs "99% of trials". [The bug](bugs/jury-cannot-afford-fast-stream.md) is wider than its test showed | 17 of 96 seeds miss; the first 32 happen to have 3 |
-| A seat has 400 messages in place of 250 | fd7c6ec3 | **Restored** as an [expected failure](bugs/failed-lookups-exhaust-small-seat.md). A second such test was reported, and not found | 57 of 100 cases miss |
+| Two tests give a seat 1.6 times the budget | fd7c6ec3 | **Restored.** Each now has an [expected failure](bugs/failed-lookups-exhaust-small-seat.md) | 57 of 100 cases miss, and 8 of 50 |
 | A sentinel may file any number of records of declared loss | fd7c6ec3 | Upheld: they must still eject "within 3 epochs" | Read |
 | The test of small seats and permitted faults was deleted | c7ada26a | Upheld: `TestTwoJuriesEjectNoRelayForPermittedFaults` runs the same relays against the new juries, also with 120 messages | Read |
 | Declared gaps in epochs of 40 s may miss 13 of 32 | 0b931771, 4a959447 | Upheld: any miss is the expected failure of an [open bug](bugs/short-epochs-hide-partial-downtime.md), and 13 only keeps it from growing | 7 of 32 miss |
@@ -43,9 +43,9 @@ A check that permitted a broken promise was restored, and what then failed is an
 |---|---|---|---|
 | The probes of `withholding` start at two fixed phases | 60948cb5 | **Restored.** "Downtime is excused only if it is unpaid", and [an epoch's end hides some](bugs/epoch-end-shortens-claimed-outage.md) | The model claims 1.68 s for 4 s. Three networks, with six partitions at the avoided phases, passed narrowly |
 | `withholding` counts a deduction from a joined epoch | 96594fb9 | Upheld: the relay lost that pay, after the outage began | Its planted violation |
-| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | FEES |
+| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | Too lenient: it hid that a replaced key cannot report a partition of the ledger | A tester's run lost a fifth of the pay |
 | `gaps` permits a possible gap at a start without the ledger | d4e68926, 0e8944a1 | Kept to bound an **[open bug](bugs/start-without-ledger-gives-gap.md),** which now has an expected failure | The publisher's model |
-| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". STARTGAP | Read |
+| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". It also permits one at every later start, although the successor has closed, which a tester found to be a bug | Read |
 | A publisher that started in an outage may fail after a restore | eb91d3cf, b3efb5e2, 2b11e965 | Upheld: it confirmed nothing, and says so. P9 covers only what it "saw confirmed" | Its planted violation |
 | `sightings` permits pay for the ends of a stop | 679092cc, 6c0de4ce, c38482eb | Kept to bound an **[open bug](bugs/ends-of-a-stop-are-paid.md),** which now has an expected failure: P6 pays "only for time that it served" | 28 s of each of two stops are paid |
 | `sightings` replaces the bounds on carried and reported service | 3fd2ec3a | Upheld: it bounds both, and each share, by the evidence in the export | Read |
@@ -53,7 +53,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 | An old disk's outage lasts while all the nodes that the relay knows restart | 432dff4a | Upheld: the relay delivered nothing then, and P8 lets that cost "its pay for that time" | Its planted violations |
 | A dead relay's suspension needs no jury | d41a6a3c | Upheld: P1 is about an "ejection", which never rests on "a missing keepalive" | Read |
 | Refunds of a second sponsor, and `runway_ms`, are not compared | f0e08dbb, c99e3bcb | Upheld: the model has no account for the former, which `conservation` still counts. The latter is no money | Read |
-| No stream flows during an upgrade, and no full run has the four probes | d4e68926, eb91d3cf | Upheld for the cut-over from wire 2. UPGRADE The probes were never in a full run | Read |
+| No stream flows during an upgrade, and no full run has the four probes | d4e68926, eb91d3cf | Upheld for the cut-over from wire 2. No scenario upgrades the fourth release, whose streams could flow. The probes were never in a full run | Read |
 
 ## Other tests
 
@@ -63,7 +63,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 | The test that a prompt offer ends the deferral of TLS was replaced | 03eb5fd5 | Upheld, and stricter: the old one required a timeout that was a bug | The new one fails if a prompt offer, or the expiry, no longer ends the deferral |
 | A case of a slow clock became an expected failure | 03eb5fd5 | Upheld: it was filed as a bug, and the new test is deterministic and allows no error | Five runs |
 | Three vectors of the subscriber were regenerated | 03eb5fd5 | Upheld: they record the core's steps for its port, and their tests' assertions did not change | Each has as many deliveries and gaps as before |
-| Only packages with goroutines or sockets run with the race detector | 71be6b6f, 69fb77de | Upheld: the state's concurrent code has its own run with it. The simulations' workers have none, and are not in the product | RACE |
+| Only packages with goroutines or sockets run with the race detector | 71be6b6f, 69fb77de | Upheld: the state's concurrent code has its own run with it. The simulations' workers have none, and are not in the product | `TestRunIsReproducibleFromItsSeed` passes with it |
 | 245 tests were deleted or renamed, with the vectors of wire 2 and 12 scripts | Up to 6e90eaac | **Not judged.** The vectors went with wire 2, and a fix deletes its script. Nobody has compared the 245 bodies with their successors | |
 | Skips | | Upheld: none hides a failure, and CI installs `promtool`. In a shallow checkout the upgrade tests skip, and CI would still pass | Read every `t.Skip` |
 

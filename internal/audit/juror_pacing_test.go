@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -52,28 +51,17 @@ func newBriefSampleModel(relay modelRelay, seed int) *auditModel {
 	return newAuditModel([]modelPosition{{stream: modelStream{frameInterval: 6 * time.Millisecond}, relay: relay, subscriberCount: 40}}, seed)
 }
 
-func missesRefusingRelay(dialFailureRate float64, seatMessages uint32, seed int) bool {
-	model := newBriefSampleModel(modelRelay{}, seed)
-	model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
-	return !model.runCase(newJuryCase(totalHint, seatMessages))
-}
-
 func TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups(t *testing.T) {
-	const seedCount = 100
-	for dialFailureRate, maxMissRate := range map[float64]float64{0.2: 0.03, 0.5: 1.0 / 3} {
-		requireRateBound(t, maxMissRate, seedCount, func(seed int) bool { return missesRefusingRelay(dialFailureRate, 400, seed) })
+	checkMissRate := func(seatMessages uint32, dialFailureRate, maxMissRate float64) error {
+		return checkRateBound(t, maxMissRate, 100, func(seed int) bool {
+			model := newBriefSampleModel(modelRelay{}, seed)
+			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
+			return !model.runCase(newJuryCase(totalHint, seatMessages))
+		})
 	}
-	missCount := 0
-	for seed := range seedCount {
-		if missesRefusingRelay(0.5, 250, seed) {
-			missCount++
-		}
-	}
-	var violation error
-	if missCount > seedCount/3 {
-		violation = fmt.Errorf("a seat with 250 messages missed the relay in %d of %d cases, expected at most a third", missCount, seedCount)
-	}
-	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", violation, "missed the relay")
+	require.NoError(t, checkMissRate(400, 0.2, 0.03))
+	require.NoError(t, checkMissRate(400, 0.5, 1.0/3))
+	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", checkMissRate(250, 0.5, 1.0/3), "of 100 trials")
 }
 
 func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestSentinelClaimsOnlyTheDowntimeOfSamplesWithARoute(t *testing.T) {
@@ -95,13 +96,17 @@ func TestAccusationOfAMissingRouteHasNoPeriod(t *testing.T) {
 }
 
 func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
-	for seatMessages, dialFailureRate := range map[uint32]float64{480: 0.2, 960: 0.5, 2240: 0.7} {
-		requireRateBound(t, 0.01, 50, func(seed int) bool {
+	checkMissRate := func(seatMessages uint32, dialFailureRate float64) error {
+		return checkRateBound(t, 0.01, 50, func(seed int) bool {
 			model := newAuditModel(newPositions(1, modelRelay{}), seed)
 			model.dialFailureRate, model.refusedSampleRate = dialFailureRate, 0.5
 			return !model.runCase(newJuryCase(totalHint, seatMessages))
 		})
 	}
+	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, 2240: 0.7} {
+		require.NoError(t, checkMissRate(seatMessages, dialFailureRate))
+	}
+	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", checkMissRate(1400, 0.7), "of 50 trials")
 }
 
 func TestFailedLookupsAddNothingToAnExcusedOutage(t *testing.T) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -31,6 +32,12 @@ var samplingHints = []*apiv1.SamplingHint{nil, {IsTotal: true}, {}, {IsLate: tru
 
 func requireRateBound(t *testing.T, bound float64, trialCount int, isExceeded func(seed int) bool) {
 	t.Helper()
+	require.NoError(t, checkRateBound(t, bound, trialCount, isExceeded))
+}
+
+// checkRateBound returns an error if the trials refute bound.
+func checkRateBound(t *testing.T, bound float64, trialCount int, isExceeded func(seed int) bool) error {
+	t.Helper()
 	exceedanceCount := 0
 	for seed := range trialCount {
 		if isExceeded(seed) {
@@ -38,8 +45,10 @@ func requireRateBound(t *testing.T, bound float64, trialCount int, isExceeded fu
 		}
 	}
 	t.Logf("%d of %d", exceedanceCount, trialCount)
-	require.Greater(t, distuv.Binomial{N: float64(trialCount), P: bound}.Survival(float64(exceedanceCount-1)), refutationProbability,
-		"%d of %d trials, expected a rate of at most %g", exceedanceCount, trialCount, bound)
+	if (distuv.Binomial{N: float64(trialCount), P: bound}).Survival(float64(exceedanceCount-1)) > refutationProbability {
+		return nil
+	}
+	return fmt.Errorf("%d of %d trials, expected a rate of at most %g", exceedanceCount, trialCount, bound)
 }
 
 // listRecurringRanges returns one range of the given duration in each interval, from start on.
