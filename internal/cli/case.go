@@ -54,7 +54,7 @@ func (c *caseListCommand) listCases(s *session, accusedID uint32) iter.Seq2[*api
 }
 
 func (c *caseListCommand) printFleetCases(s *session) error {
-	relays, err := listOwnedRelays(s, c.Owner)
+	relays, err := listRelaysEverOwned(s, c.Owner)
 	if err != nil {
 		return err
 	}

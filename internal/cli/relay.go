@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -41,6 +40,10 @@ type relaySelector struct {
 }
 
 func (f relaySelector) findRelay(s *session) (*apiv1.Relay, error) {
+	return f.findRelayAmong(s, listCurrentRelays)
+}
+
+func (f relaySelector) findRelayAmong(s *session, listOwned ownedRelayLister) (*apiv1.Relay, error) {
 	switch {
 	case f.RelayID != 0:
 		return query(s, (*client.Client).GetRelay, protocol.RelayID(f.RelayID))
@@ -57,16 +60,14 @@ func (f relaySelector) findRelay(s *session) (*apiv1.Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	owned, err := query(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{OwnerKey: key.Public().Bytes()})
+	owned, err := listOwned(s, key.Public())
 	switch {
 	case err != nil:
 		return nil, err
-	case owned.TotalCount == 0:
-		return nil, fmt.Errorf("%w: owner %s has no relay", client.ErrNotFound, key.Public())
-	case owned.TotalCount > 1:
-		return nil, newUsageError("owner %s has %d relays; select one with --relay-id", key.Public(), owned.TotalCount)
+	case len(owned) > 1:
+		return nil, newUsageError("owner %s has %d relays; select one with --relay-id", key.Public(), len(owned))
 	}
-	return owned.Relays[0], nil
+	return owned[0], nil
 }
 
 // checkRelayFilter refuses an unknown relay, whose empty list would read as an answer. relayID 0 is no filter.

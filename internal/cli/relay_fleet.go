@@ -20,24 +20,20 @@ type fleetSelector struct {
 
 func (f fleetSelector) hasOwner() bool { return f.Owner != identity.PublicKey{} }
 
+// listRelays includes withdrawn relays.
 func (f fleetSelector) listRelays(s *session) ([]*apiv1.Relay, error) {
+	return f.listRelaysAmong(s, listRelaysEverOwned)
+}
+
+func (f fleetSelector) listRelaysAmong(s *session, listOwned ownedRelayLister) ([]*apiv1.Relay, error) {
 	if !f.hasOwner() {
-		selected, err := f.findRelay(s)
+		selected, err := f.findRelayAmong(s, listOwned)
 		return []*apiv1.Relay{selected}, err
 	}
 	if f.RelayID != 0 {
 		return nil, newUsageError("--owner selects every relay of an owner, and --relay-id only one: pass only one of them")
 	}
-	return listOwnedRelays(s, f.Owner)
-}
-
-// listOwnedRelays refuses an owner without relays, whose empty list would read as an answer.
-func listOwnedRelays(s *session, owner identity.PublicKey) ([]*apiv1.Relay, error) {
-	relays, err := collectItems(listItems(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{OwnerKey: owner.Bytes()}, (*apiv1.ListRelaysResponse).GetRelays))
-	if err == nil && len(relays) == 0 {
-		err = fmt.Errorf("%w: owner %s has no relay", client.ErrNotFound, owner)
-	}
-	return relays, err
+	return listOwned(s, f.Owner)
 }
 
 type relayMaintenanceCommand struct {
@@ -69,7 +65,7 @@ func (c *relayMaintenanceCommand) changeFleet(s *session, key identity.PrivateKe
 	if key.Public() != c.Owner {
 		return newUsageError("--owner is %s, but owner_key has the public key %s", c.Owner, key.Public())
 	}
-	relays, err := c.listRelays(s)
+	relays, err := c.listRelaysAmong(s, listCurrentRelays)
 	if err != nil {
 		return err
 	}

@@ -68,15 +68,11 @@ func (c *sponsorStatementCommand) buildRequests(s *session) (requests []*apiv1.L
 	if err != nil {
 		return nil, err
 	}
-	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: newest.SponsorId}, (*apiv1.ListStreamsResponse).GetStreams) {
-		if err != nil {
-			return nil, err
-		}
-		if stream.Settings.GetName() == newest.Settings.GetName() {
-			requests = append(requests, &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: epochs})
-		}
+	streams, err := listStreamsOfSameName(s, newest)
+	for _, stream := range streams {
+		requests = append(requests, &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: epochs})
 	}
-	return requests, nil
+	return requests, err
 }
 
 // listStatementPages yields pages whose columns have equal lengths.

@@ -142,13 +142,11 @@ func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKe
 	if err != nil {
 		return 0, err
 	}
-	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: newest.SponsorId}, (*apiv1.ListStreamsResponse).GetStreams) {
-		if err != nil {
-			return 0, err
-		}
-		if stream.Settings.Name != newest.Settings.Name {
-			continue
-		}
+	streams, err := listStreamsOfSameName(s, newest)
+	if err != nil {
+		return 0, err
+	}
+	for _, stream := range streams {
 		// An expired copy is never applied, and only reads the first result.
 		body := transaction.NewBody(&apiv1.TopUpStream{StreamId: stream.Id, Amount: c.Amount})
 		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(*c.RequestKey), 1

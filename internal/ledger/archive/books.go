@@ -37,6 +37,7 @@ type Present struct {
 	Holdings    figures.Holdings
 	// GenesisHoldings are the key's holdings in the genesis.
 	GenesisHoldings figures.Holdings
+	RulesVersion    uint32
 }
 
 // appendBooks appends each book that lists movement.
@@ -77,6 +78,7 @@ func (a *Archive) getTotalsBefore(book Book, timeMs int64, recordCount uint64) (
 // GetStatement takes four lookups for a period of any length. The opening and closing amounts are the genesis plus the
 // movements, and any difference to the present holdings is reported. A network that began under rules 1 has no record of its
 // holdings at the upgrade, so its amounts are derived from the present ones. The period must not be negative or reversed.
+// It lists the balance, and each other holding that the key has had by the period's end.
 //
 // A period that is still open ends at present.TimeMs, or one millisecond later if it has a movement of that time.
 func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present) (_ *apiv1.AccountStatement, err error) {
@@ -104,10 +106,18 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 	statement := &apiv1.AccountStatement{
 		Period: period, MovementCount: atEnd.movementCount - atStart.movementCount, WithheldPay: atEnd.withheldPay - atStart.withheldPay,
 	}
-	for _, kind := range slices.Sorted(maps.Keys(present.Holdings)) {
+	for _, number := range slices.Sorted(maps.Keys(apiv1.HoldingKind_name)) {
+		kind := apiv1.HoldingKind(number)
 		initialAmount, derivedAmount := present.GenesisHoldings[kind], present.Holdings[kind]-atPresent.sumChanges(kind)
 		if current.BooksStartMs != 0 {
 			initialAmount = derivedAmount
+		}
+		_, isListed := present.Holdings[kind]
+		if present.RulesVersion >= figures.HistoryOnlyRulesVersion {
+			isListed = kind == apiv1.HoldingKind_HOLDING_KIND_BALANCE || derivedAmount != 0 || len(atEnd.listChanges(totals{}, kind)) > 0
+		}
+		if !isListed {
+			continue
 		}
 		statement.Holdings = append(statement.Holdings, &apiv1.HoldingStatement{
 			Kind: kind, OpeningAmount: initialAmount + atStart.sumChanges(kind), ClosingAmount: initialAmount + atEnd.sumChanges(kind),

@@ -9,6 +9,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
+// HistoryOnlyRulesVersion is the first version under which the answers about closed periods depend on the history alone.
+// Clients compare the whole answers of two nodes, so under earlier rules a node answers as the fourth release does.
+const HistoryOnlyRulesVersion = 5
+
 // Holdings is one key's money by kind.
 type Holdings map[apiv1.HoldingKind]uint64
 

@@ -3,12 +3,15 @@ package node
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -72,6 +75,17 @@ func findRemovedStream(events *archive.Archive, request *apiv1.GetStreamRequest)
 	return found, cmp.Or(err, ambiguousErr)
 }
 
+// findNewestOfName takes the refunded stream that has a name in the live state, which may have outlasted a newer one there.
+func (s *service) findNewestOfName(ctx context.Context, live *apiv1.Stream) (*apiv1.Stream, error) {
+	removed, err := queryRemoved(ctx, s, func(events *archive.Archive) (*apiv1.Stream, error) {
+		return findRemovedStream(events, &apiv1.GetStreamRequest{SponsorId: live.SponsorId, Name: live.Settings.GetName()})
+	})
+	if err != nil || removed.GetId() > live.Id {
+		return removed, err
+	}
+	return live, nil
+}
+
 // getStreamNames returns the name of each of ids.
 func (s *service) getStreamNames(ctx context.Context, ids []uint32) ([]string, error) {
 	names := make([]string, len(ids))
@@ -104,18 +118,55 @@ type recordPage[Record any] struct {
 	totalCount uint32
 }
 
-// addRemovedRecords merges a page of live records with the removed ones that visitMatches visits from firstID on. A sorted
-// list holds only live records.
-func addRemovedRecords[Record interface{ GetId() uint32 }](
-	ctx context.Context, s *service, selected orderedPage, live recordPage[Record],
-	visitMatches func(events *archive.Archive, firstID uint64, visit func(Record) bool) error,
-) (recordPage[Record], error) {
-	if selected.isSorted {
-		return live, nil
+// recordList is a filtered list of relays or streams.
+type recordList[Record interface{ GetId() uint32 }] struct {
+	listLive func(ledger *state.State, selected orderedPage) recordPage[Record]
+	// visitRemoved visits the removed matches from firstID on. It is nil for a filter that selects no removed record.
+	visitRemoved func(events *archive.Archive, firstID uint64, visit func(Record) bool) error
+	// getFinalKey takes a withdrawn relay or a refunded stream.
+	getFinalKey func(Record) sortKey
+}
+
+func (l recordList[Record]) getPage(ctx context.Context, s *service, selected orderedPage) (*recordPage[Record], error) {
+	var sortsRemoved bool
+	live, err := scanState(ctx, s, func(ledger *state.State) (*recordPage[Record], error) {
+		if sortsRemoved = selected.isSorted && l.visitRemoved != nil && ledger.GetRulesVersion() >= figures.HistoryOnlyRulesVersion; sortsRemoved {
+			return new(l.listLive(ledger, orderedPage{idPage: idPage{Page: archive.Page{Size: math.MaxInt}}})), nil
+		}
+		return new(l.listLive(ledger, selected)), nil
+	})
+	switch {
+	case err == nil && sortsRemoved:
+		return queryArchive(ctx, s, func(events *archive.Archive) (*recordPage[Record], error) {
+			return l.sortWithRemoved(events, selected, live.records)
+		})
+	case err == nil && l.visitRemoved != nil && !selected.isSorted:
+		return l.mergeRemoved(ctx, s, selected, *live)
 	}
+	return live, err
+}
+
+// sortWithRemoved takes every live match. Of the removed ones it keeps only the keys, and reads those of the page again.
+func (l recordList[Record]) sortWithRemoved(events *archive.Archive, selected orderedPage, live []Record) (*recordPage[Record], error) {
+	keys, records := map[uint32]sortKey{}, map[uint32]Record{}
+	for _, record := range live {
+		keys[record.GetId()], records[record.GetId()] = l.getFinalKey(record), record
+	}
+	err := l.visitRemoved(events, 0, func(record Record) bool { keys[record.GetId()] = l.getFinalKey(record); return true })
+	ids, nextToken, totalCount := cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
+	for _, id := range ids {
+		if _, isLive := records[id]; !isLive && err == nil {
+			err = l.visitRemoved(events, uint64(id), func(record Record) bool { records[id] = record; return false })
+		}
+	}
+	return &recordPage[Record]{getRecords(ids, func(id uint32) Record { return records[id] }), nextToken, totalCount}, err
+}
+
+// mergeRemoved adds the removed matches to a page by ascending ID.
+func (l recordList[Record]) mergeRemoved(ctx context.Context, s *service, selected orderedPage, live recordPage[Record]) (*recordPage[Record], error) {
 	merged, err := queryRemoved(ctx, s, func(events *archive.Archive) (*recordPage[Record], error) {
 		var removed recordPage[Record]
-		err := visitMatches(events, selected.getFirstID(), func(record Record) bool {
+		err := l.visitRemoved(events, selected.getFirstID(), func(record Record) bool {
 			if removed.totalCount++; uint64(record.GetId()) >= selected.Cursor && len(removed.records) <= selected.Size {
 				removed.records = append(removed.records, record)
 			}
@@ -123,7 +174,7 @@ func addRemovedRecords[Record interface{ GetId() uint32 }](
 		})
 		return new(mergePages(selected.idPage, live, removed)), err
 	})
-	return *cmp.Or(merged, &live), err
+	return cmp.Or(merged, &live), err
 }
 
 // mergePages takes one removed record more than the page holds, in place of their token.

@@ -60,7 +60,7 @@ func (s *service) readStatement(ctx context.Context, key identity.PublicKey, per
 	var rulesVersion uint32
 	present, err := scanState(ctx, s, func(ledger *state.State) (*archive.Present, error) {
 		sponsorID, rulesVersion = figures.GetOwnSponsorID(ledger, key), ledger.GetRulesVersion()
-		return &archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: s.ledger.getRecordCount(), Holdings: figures.GetHoldings(ledger, key)}, nil
+		return &archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: s.ledger.getRecordCount(), Holdings: figures.GetHoldings(ledger, key), RulesVersion: rulesVersion}, nil
 	})
 	if err != nil {
 		return nil, false, err

@@ -79,7 +79,9 @@ func (s *service) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) 
 }
 
 func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest) (*apiv1.Stream, error) {
+	var rulesVersion uint32
 	live, err := queryState(ctx, s, func(ledger *state.State) (*apiv1.Stream, error) {
+		rulesVersion = ledger.GetRulesVersion()
 		id, err := resolveStream(ledger, request)
 		if err != nil {
 			return nil, err
@@ -90,6 +92,9 @@ func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest
 		}
 		return requireFound(record, "stream %d", id)
 	})
+	if request.Id == 0 && live.GetStatus() == apiv1.StreamStatus_STREAM_STATUS_CLOSED && rulesVersion >= figures.HistoryOnlyRulesVersion {
+		return s.findNewestOfName(ctx, live)
+	}
 	return recoverNotFound(ctx, s, live, err, func(events *archive.Archive) (*apiv1.Stream, error) { return findRemovedStream(events, request) })
 }
 
