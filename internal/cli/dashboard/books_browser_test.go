@@ -67,6 +67,7 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 		runCommand(&statement, "sponsor statement", "--sponsor", "Acme Market Data", "--from-epoch", epoch, "--to-epoch", epoch)
 		rows := readRows(ctx, t, ".charges")
 		require.Len(t, rows, 50)
+		require.Equal(t, "0", evaluateText(ctx, t, `document.querySelectorAll(".charges th button").length`), "a subset of a list is sortable")
 		for index, row := range rows {
 			require.Equal(t, []string{statement[index].StreamName, fmt.Sprint(statement[index].Amount)}, []string{row[0], row[2]})
 		}
@@ -146,6 +147,8 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 		f.stopKeepAlives[31]()
 		openPage("/")
 		waitForText(ctx, t, `Needs attention\. .*Suspended: 1 relay.* 1 suspended · 1 in maintenance`)
+		openPage("/relays/32")
+		waitForText(ctx, t, "it returns with its next keepalive")
 		var suspended []commandRow
 		runCommand(&suspended, "relay list --status suspended")
 		require.Len(t, suspended, 1)

@@ -61,12 +61,12 @@ func TestPagesInBrowser(t *testing.T) {
 	t.Parallel()
 	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
 	paths := append([]string{f.waitForLongReason()}, pagePaths...)
-	for _, width := range []int64{390, 1360} {
+	for _, width := range []int64{320, 390, 1360} {
 		browsertest.Run(ctx, t, chromedp.EmulateViewport(width, 900))
 		for _, path := range paths {
 			require.EqualValues(t, 200, browsertest.Run(ctx, t, chromedp.NavigateResponse(f.url+path)).Status, path)
 			layout := browsertest.Run(ctx, t, chromedp.Evaluate[map[string]any](`({
-				overflows: [document.documentElement, ...document.querySelectorAll(".scroll:has(.stacked)")].some((box) => box.scrollWidth > box.clientWidth),
+				overflows: [document.documentElement, ...document.querySelectorAll(".scroll:has(.stacked), .figures .card, .title")].some((box) => box.scrollWidth > box.clientWidth),
 				isStyled: getComputedStyle(document.querySelector("main")).display === "grid",
 				injectedCount: document.querySelectorAll("body script, main img").length,
 			})`))

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -15,6 +17,26 @@ import (
 
 func (s *server) listCharges(ctx context.Context, sponsorID uint32, epoch uint64, requested *apiv1.Page) (*apiv1.ListStatementLinesResponse, error) {
 	return s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{SponsorId: sponsorID, Epochs: getEpochsEndingAt(epoch, 1), Page: requested})
+}
+
+// chargePage is a part of a sponsor's TotalCount charges in one epoch.
+type chargePage struct {
+	*apiv1.ListStatementLinesResponse
+	TotalCount int
+}
+
+func (s *server) queryChargePage(ctx context.Context, sponsorID uint32, epoch uint64, requested *apiv1.Page) (listed chargePage, err error) {
+	if listed.ListStatementLinesResponse, err = s.listCharges(ctx, sponsorID, epoch, requested); err != nil {
+		return chargePage{}, err
+	}
+	request := &apiv1.ListStatementLinesRequest{SponsorId: sponsorID, Epochs: getEpochsEndingAt(epoch, 1)}
+	for columns, err := range client.IteratePages(ctx, s.client.ListStatementColumns, request) {
+		if err != nil {
+			return chargePage{}, err
+		}
+		listed.TotalCount += len(columns.Epochs)
+	}
+	return listed, nil
 }
 
 // settledEpoch is the epoch of a page. Older and Newer are 0 when that epoch is not settled.
@@ -31,7 +53,7 @@ func (p *parameters) parseSettledEpoch(network *apiv1.Network) settledEpoch {
 type chargesData struct {
 	settledEpoch
 	Sponsor *apiv1.Sponsor
-	*apiv1.ListStatementLinesResponse
+	chargePage
 }
 
 func (s *server) loadCharges(ctx context.Context, request *http.Request, network *apiv1.Network) (loaded page, err error) {
@@ -41,21 +63,40 @@ func (s *server) loadCharges(ctx context.Context, request *http.Request, network
 		return page{}, p.err
 	}
 	if data.Sponsor, err = s.client.GetSponsor(ctx, protocol.SponsorID(sponsorID)); err == nil {
-		data.ListStatementLinesResponse, err = s.listCharges(ctx, sponsorID, data.Epoch, p.parsePage())
+		data.chargePage, err = s.queryChargePage(ctx, sponsorID, data.Epoch, p.parsePage())
 	}
 	return page{Template: "charges", Title: fmt.Sprintf("Epoch %d by stream", data.Epoch), Section: "/settlements", Data: data}, err
 }
 
 type streamEpochsData struct {
 	Stream *apiv1.Stream
+	Epochs *apiv1.EpochRange
 	// Charges descend by epoch.
 	Charges       []*apiv1.StatementLine
 	NextPageToken string
 }
 
+// findLastPayingEpoch returns a settled epoch after which stream has no charge so far. Late evidence is paid after the closure.
+func (s *server) findLastPayingEpoch(ctx context.Context, stream *apiv1.Stream, network *apiv1.Network) (uint64, error) {
+	settledEpoch, closedAtMs := network.Status.GetSettledEpoch(), stream.LastRoute.GetClosedAtMs()
+	if closedAtMs == 0 {
+		return settledEpoch, nil
+	}
+	lastEpoch := min(max(figures.NewCalendar(network).GetEpoch(closedAtMs), 1), settledEpoch)
+	request := &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: &apiv1.EpochRange{FirstEpoch: lastEpoch, LastEpoch: settledEpoch}}
+	for statement, err := range client.IteratePages(ctx, s.client.ListStatementLines, request) {
+		if err != nil {
+			return 0, err
+		}
+		for _, line := range statement.Lines {
+			lastEpoch = line.Epoch
+		}
+	}
+	return lastEpoch, nil
+}
+
 func (s *server) loadStreamEpochs(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	epochs, nextPageToken := p.parseEpochPage(network.Status.GetSettledEpoch())
 	id := p.parseID32()
 	if p.err != nil {
 		return page{}, p.err
@@ -64,9 +105,14 @@ func (s *server) loadStreamEpochs(ctx context.Context, request *http.Request, ne
 	if err != nil {
 		return page{}, err
 	}
+	lastEpoch, err := s.findLastPayingEpoch(ctx, stream, network)
+	epochs, nextPageToken := p.parseEpochPage(lastEpoch)
+	if err = cmp.Or(p.err, err); err != nil {
+		return page{}, err
+	}
 	statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: id, Epochs: epochs, Page: &apiv1.Page{Size: listPageSize}})
 	slices.Reverse(statement.GetLines())
-	data := &streamEpochsData{Stream: stream, Charges: statement.GetLines(), NextPageToken: nextPageToken}
+	data := &streamEpochsData{Stream: stream, Epochs: epochs, Charges: statement.GetLines(), NextPageToken: nextPageToken}
 	return page{Template: "stream_epochs", Title: stream.Settings.GetName() + " by epoch", Section: "/streams", Data: data}, err
 }
 
@@ -82,6 +128,7 @@ type relayPaymentData struct {
 	// Earnings is empty for an epoch before the relay joined, and otherwise has one element.
 	Earnings      []*apiv1.Earning
 	Payments      []streamPayment
+	PaymentCount  int
 	NextPageToken string
 }
 
@@ -101,6 +148,7 @@ func (s *server) loadRelayPayment(ctx context.Context, request *http.Request, ne
 			data.Payments = append(data.Payments, streamPayment{earning.StreamIds[index], earning.StreamNames[index], earning.StreamAmounts[index]})
 		}
 	}
+	data.PaymentCount = len(data.Payments)
 	data.Payments, data.NextPageToken = cutPage(data.Payments, firstIndex)
 	return page{Template: "relay_payment", Title: fmt.Sprintf("Relay %d in epoch %d", data.RelayID, data.Epoch), Section: "/settlements", Data: data}, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/cli/dashboard"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -58,7 +59,7 @@ func TestPages(t *testing.T) {
 
 	t.Run("case page shows evidence, seats and the command", func(t *testing.T) {
 		body := requirePage(t, f.url+"/cases/1", http.StatusOK, "Ejected and slashed", "Sentinel of", "1,050", "With misses",
-			"do not give the share of messages lost", "Randomness", "Guilty: ", "case explain 1")
+			"do not give the share of messages lost", "Randomness", "Guilty: ", "<b>Saw loss:</b>", "case explain 1")
 		require.Equal(t, strings.Count(body, `<ol class="seats">`)*21, strings.Count(body, "<small>Seat "))
 	})
 
@@ -72,6 +73,21 @@ func TestPages(t *testing.T) {
 		requirePage(t, f.url+"/streams?unhealthy=perhaps", http.StatusBadRequest, "expected true or false")
 		requirePage(t, f.url+"/cases?verdict=ejected", http.StatusOK, `href="/cases/1"`, "Any verdict", `href="?status=waiting"`)
 		requirePage(t, f.url+"/search?q=VENUE-77", http.StatusOK, `href="/streams/77"`)
+	})
+
+	t.Run("a cut list states its total", func(t *testing.T) {
+		var settlement *apiv1.Settlement
+		f.WaitUntil("a settlement charges every stream", func() bool {
+			var err error
+			settlement, err = f.Client.GetSettlement(t.Context(), &apiv1.GetSettlementRequest{Epoch: f.GetStatus().SettledEpoch, IncludeCharges: true})
+			require.NoError(t, err)
+			return len(settlement.Charges) == smallScale.streamCount
+		})
+		url := fmt.Sprint(f.url, "/settlements/", settlement.Epoch)
+		requirePage(t, url, http.StatusOK, "10 of 120 streams are shown.")
+		requirePage(t, url+"/streams?sponsor=1", http.StatusOK, "50 of 120 streams are shown.")
+		requirePage(t, f.url+"/sponsors/1", http.StatusOK, "10 of 120 streams are shown.")
+		require.NotContains(t, requirePage(t, url+"/streams?sponsor=2", http.StatusOK), "are shown")
 	})
 
 	t.Run("case page shows the whole loss", func(t *testing.T) {

@@ -21,7 +21,10 @@ var numberPrinter = message.NewPrinter(language.English)
 
 func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 	return template.FuncMap{
-		"formatNumber":        formatNumber,
+		"formatNumber":        formatWrappableNumber,
+		"formatCount":         formatCount,
+		"describeSubset":      describeSubset,
+		"getChartEpochCount":  func() int { return chartEpochCount },
 		"formatTime":          formatTime,
 		"formatDuration":      formatDuration,
 		"formatElapsed":       func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
@@ -52,6 +55,23 @@ func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 
 // formatNumber groups the digits of any integer.
 func formatNumber(number any) string { return numberPrinter.Sprintf("%d", number) }
+
+// formatWrappableNumber lets a number that can exceed a narrow cell wrap between its groups of digits.
+func formatWrappableNumber(number any) template.HTML {
+	text := template.HTMLEscapeString(formatNumber(number))
+	if len(text) > len("999,999,999") {
+		text = strings.ReplaceAll(text, ",", ",<wbr>")
+	}
+	return template.HTML(text) //nolint:gosec // text is escaped.
+}
+
+// describeSubset takes an integer of any type as totalCount. It returns "" for a complete list.
+func describeSubset(shownCount int, totalCount any, pluralNoun string) string {
+	if shown, total := formatNumber(shownCount), formatNumber(totalCount); shown != total {
+		return fmt.Sprintf("%s of %s %s are shown.", shown, total, pluralNoun)
+	}
+	return ""
+}
 
 // formatCount takes a noun with a regular plural.
 func formatCount(count uint32, noun string) string {

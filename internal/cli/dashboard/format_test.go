@@ -63,3 +63,8 @@ func TestChartStaysWithinItsPlotArea(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeNumberWrapsOnlyBetweenGroups(t *testing.T) {
+	require.EqualValues(t, "999,999,999", formatWrappableNumber(999_999_999))
+	require.EqualValues(t, "2,<wbr>000,<wbr>000,<wbr>000", formatWrappableNumber(uint64(2e9)))
+}

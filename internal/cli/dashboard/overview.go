@@ -17,6 +17,7 @@ type overviewData struct {
 	OpenCases, ClosedCases *apiv1.ListCasesResponse
 	UnhealthyStreams       *apiv1.ListStreamsResponse
 	ReportedLoss           []*apiv1.RelayQuality
+	HasMoreReportedLoss    bool
 	// SuspendedCount and MaintenanceCount are numbers of relays.
 	SuspendedCount, MaintenanceCount uint32
 }
@@ -50,6 +51,7 @@ func (d *overviewData) GetState() networkState {
 	}
 	addCause(d.Status.AbsentRelayCount > 0, classWarning, "/relays", "absent: %s", formatCount(d.Status.AbsentRelayCount, "relay"))
 	addCause(d.SuspendedCount > 0, classWarning, "/relays?status=suspended", "suspended: %s", formatCount(d.SuspendedCount, "relay"))
+	addCause(d.Status.OpenCaseCount > 0, classWarning, "/cases", "open: %s", formatCount(d.Status.OpenCaseCount, "case"))
 	return state
 }
 
@@ -88,7 +90,7 @@ func (s *server) loadOverview(ctx context.Context, _ *http.Request, network *api
 		return err
 	})
 	queries.Go(func() (err error) {
-		data.ReportedLoss, err = s.listReportedLoss(ctx, network.Status.SettledEpoch)
+		data.ReportedLoss, data.HasMoreReportedLoss, err = s.listReportedLoss(ctx, network.Status.SettledEpoch)
 		return err
 	})
 	queries.Go(func() (err error) {

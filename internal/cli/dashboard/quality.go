@@ -44,7 +44,7 @@ func (s *server) loadQuality(ctx context.Context, request *http.Request, network
 }
 
 // listReportedLoss previews the relays with a reported loss in the last epochs, by falling severity.
-func (s *server) listReportedLoss(ctx context.Context, settledEpoch uint64) ([]*apiv1.RelayQuality, error) {
+func (s *server) listReportedLoss(ctx context.Context, settledEpoch uint64) (_ []*apiv1.RelayQuality, hasMore bool, _ error) {
 	// Complaints are common, and have their own query so that they cannot fill the page of the others.
 	filters := [][]apiv1.QualityAssessment{
 		{apiv1.QualityAssessment_QUALITY_ASSESSMENT_FAILING, apiv1.QualityAssessment_QUALITY_ASSESSMENT_DISPUTED},
@@ -55,7 +55,7 @@ func (s *server) listReportedLoss(ctx context.Context, settledEpoch uint64) ([]*
 	for index := range pages {
 		queries.Go(func() error {
 			response, err := s.client.ListRelayQuality(ctx, &apiv1.ListRelayQualityRequest{
-				Page: &apiv1.Page{Size: previewSize}, Assessments: filters[index%len(filters)],
+				Page: &apiv1.Page{Size: previewSize + 1}, Assessments: filters[index%len(filters)],
 				Epochs: &apiv1.EpochRange{LastEpoch: settledEpoch - uint64(index/len(filters))},
 			})
 			pages[index] = response.GetQualities()
@@ -65,5 +65,5 @@ func (s *server) listReportedLoss(ctx context.Context, settledEpoch uint64) ([]*
 	err := queries.Wait()
 	qualities := slices.Concat(pages...)
 	slices.SortStableFunc(qualities, func(a, b *apiv1.RelayQuality) int { return cmp.Compare(b.Assessment, a.Assessment) })
-	return getPreview(qualities), err
+	return getPreview(qualities), len(qualities) > previewSize, err
 }

@@ -35,7 +35,9 @@ type relayData struct {
 	Loss     *apiv1.CaseLoss
 	Calendar figures.Calendar
 	Charts   []chart
+	// relayHistory previews History, which has the epochs of Charts.
 	relayHistory
+	History relayHistory
 }
 
 func (s *server) loadRelay(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
@@ -69,7 +71,7 @@ func (s *server) loadRelay(ctx context.Context, request *http.Request, network *
 	queries.Go(func() error {
 		epochs := getChartEpochs(network)
 		history, err := s.queryRelayHistory(ctx, id, epochs)
-		data.Charts = history.buildCharts(epochs)
+		data.Charts, data.History = history.buildCharts(epochs), history
 		data.relayHistory = relayHistory{getPreview(history.Earnings), getPreview(history.Qualities), getPreview(history.Deductions)}
 		return err
 	})

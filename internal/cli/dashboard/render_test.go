@@ -60,8 +60,9 @@ func TestOverviewStateFollowsItsWorstCause(t *testing.T) {
 	}
 	status := &apiv1.NetworkStatus{}
 	for expected, data := range map[string]*overviewData{
-		"Healthy []":                           {Status: status, MaintenanceCount: 3},
-		"Needs attention [Suspended: 1 relay]": {Status: status, SuspendedCount: 1},
+		"Healthy []":                                             {Status: status, MaintenanceCount: 3},
+		"Needs attention [Open: 1 case]":                         {Status: &apiv1.NetworkStatus{OpenCaseCount: 1}},
+		"Needs attention [Suspended: 1 relay]":                   {Status: status, SuspendedCount: 1},
 		"Needs attention [Only 0 of 1 ledger nodes are serving]": {Status: status, Nodes: ledgerNodes{{}}},
 		"Needs attention [No publisher: 1,200 streams]":          {Status: status, Standing: addProblem(apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER)},
 		"Degraded [No relay: 1,200 streams Suspended: 2 relays]": {Status: status, Standing: addProblem(apiv1.StreamProblem_STREAM_PROBLEM_NO_RELAY), SuspendedCount: 2},

@@ -24,7 +24,7 @@ type sponsorData struct {
 	Streams  *apiv1.ListStreamsResponse
 	// Charges previews those of SettledEpoch.
 	SettledEpoch uint64
-	Charges      []*apiv1.StatementLine
+	Charges      chargePage
 }
 
 func (s *server) loadSponsor(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
@@ -56,8 +56,7 @@ func (s *server) loadSponsor(ctx context.Context, request *http.Request, network
 		return err
 	})
 	queries.Go(func() error {
-		charges, _ := s.listCharges(ctx, id, data.SettledEpoch, preview) // An abridged settlement has none, and the link says so.
-		data.Charges = charges.GetLines()
+		data.Charges, _ = s.queryChargePage(ctx, id, data.SettledEpoch, preview) // An abridged settlement has none, and the link says so.
 		return nil
 	})
 	return page{Template: "sponsor", Title: sponsor.Name, Section: "/sponsors", Data: data}, queries.Wait()

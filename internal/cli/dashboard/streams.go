@@ -39,7 +39,9 @@ type streamData struct {
 	Positions []position
 	// Charges descend by epoch.
 	Charges []*apiv1.StatementLine
-	Charts  []chart
+	// ChargeCount is the number of charges in the epochs of Charts.
+	ChargeCount int
+	Charts      []chart
 }
 
 type position struct {
@@ -74,7 +76,7 @@ func (s *server) loadStream(ctx context.Context, request *http.Request, network 
 		lines := statement.GetLines()
 		data.Charts = buildStreamCharts(epochs, lines)
 		slices.Reverse(lines)
-		data.Charges = getPreview(lines)
+		data.Charges, data.ChargeCount = getPreview(lines), len(lines)
 		return err
 	})
 	return page{Template: "stream", Title: stream.Settings.GetName(), Section: "/streams", Data: data}, queries.Wait()

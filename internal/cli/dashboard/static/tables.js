@@ -1,4 +1,4 @@
-// Sorts the rows shown in each table whose headers are not links to a sorted list on the server.
+// Sorts each table whose headers are not links to a sorted list on the server, unless it has only a subset of its list.
 
 /**
  * The selected order by the table's key.
@@ -42,7 +42,7 @@ function sortTable(table) {
 /** @param {Document} page */
 export function applyTableOrders(page) {
   for (const table of page.querySelectorAll("table")) {
-    if (!table.querySelector("th a")) {
+    if (!table.querySelector("th a") && !table.closest("section")?.querySelector(".subset")) {
       sortTable(table);
     }
   }
