@@ -12,8 +12,9 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// downloadSilenceTimeout covers the signing of a fresh checkpoint across a leader election.
-const downloadSilenceTimeout = 30 * time.Second
+// downloadSilenceTimeout covers the signing of a fresh checkpoint across a leader election. It is shorter than the
+// commands' default timeout, so that they fail over from a silent node.
+const downloadSilenceTimeout = 20 * time.Second
 
 // Export writes the ledger's history to output, up to a signed checkpoint that covers everything acknowledged
 // before the call. After an error, output holds a truncated export, which the verifier refuses.

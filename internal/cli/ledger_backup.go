@@ -21,8 +21,12 @@ import (
 const confirmationInterval = 200 * time.Millisecond
 
 type retentionFlags struct {
-	Retention     time.Duration `env:"STREAMJURY_RETENTION" placeholder:"DURATION" help:"Age, such as 720h, after which the history moves to --cold-directory and its index is deleted. The default keeps everything in the data directory."`
-	ColdDirectory string        `type:"path" env:"STREAMJURY_COLD_DIRECTORY" placeholder:"DIRECTORY" help:"Directory on another volume for the old history. Create a subdirectory in it that is named by the node's public key."`
+	Retention time.Duration `env:"STREAMJURY_RETENTION" placeholder:"DURATION" help:"Age, such as 720h, after which the history moves to --cold-directory and its index is deleted. The default keeps everything in the data directory."`
+	coldDirectoryFlag
+}
+
+type coldDirectoryFlag struct {
+	ColdDirectory string `type:"path" env:"STREAMJURY_COLD_DIRECTORY" placeholder:"DIRECTORY" help:"Directory on another volume for the old history. Create a subdirectory in it that is named by the node's public key."`
 }
 
 func (f retentionFlags) getRetention() node.Retention {

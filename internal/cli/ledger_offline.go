@@ -83,6 +83,7 @@ func (c *ledgerInitCommand) Run(s *session) error {
 
 type ledgerRepairCommand struct {
 	dataDirectoryFlag
+	coldDirectoryFlag
 	File string `arg:"" help:"A backup file or directory, an export, or history/records in another node's data directory while that has no segments."`
 }
 
@@ -100,7 +101,7 @@ func (c *ledgerRepairCommand) Run(s *session) error {
 
 func (c *ledgerRepairCommand) repairDirectory(initial *apiv1.Genesis, logger *slog.Logger) (repairCount uint64, _ error) {
 	if isDirectory(c.File) {
-		return node.RepairFromBackupDirectory(initial, c.DataDirectory, logger, c.File)
+		return node.RepairFromBackupDirectory(initial, c.DataDirectory, c.ColdDirectory, logger, c.File)
 	}
 	source, err := os.Open(c.File)
 	if err != nil {
@@ -111,11 +112,12 @@ func (c *ledgerRepairCommand) repairDirectory(initial *apiv1.Genesis, logger *sl
 	if err != nil {
 		return 0, usageError{err}
 	}
-	return node.RepairDirectory(initial, c.DataDirectory, logger, io.NewSectionReader(source, 0, size))
+	return node.RepairDirectory(initial, c.DataDirectory, c.ColdDirectory, logger, io.NewSectionReader(source, 0, size))
 }
 
 type ledgerSalvageCommand struct {
 	dataDirectoryFlag
+	coldDirectoryFlag
 	Out string `required:"" placeholder:"FILE" help:"File to create."`
 }
 
@@ -126,7 +128,7 @@ func (c *ledgerSalvageCommand) Run(s *session) error {
 	}
 	var summary machinestore.HistorySummary
 	if err := durable.StreamNewFile(c.Out, publicFileMode, func(file io.Writer) (err error) {
-		summary, err = node.SalvageDirectory(initial, c.DataDirectory, filepath.Dir(c.Out), s.newLogger(), file)
+		summary, err = node.SalvageDirectory(initial, c.DataDirectory, c.ColdDirectory, filepath.Dir(c.Out), s.newLogger(), file)
 		return err
 	}); err != nil {
 		return err

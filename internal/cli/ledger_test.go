@@ -149,3 +149,19 @@ func TestClientsUseAReplacedMemberUntilItsSuccessorHasStarted(t *testing.T) {
 	f.takeBackup("--directory", "backups")
 	require.NotContains(t, f.mustRun("status"), f.GetMember(3).ApiAddress, "it is no member")
 }
+
+func TestSoleSurvivorConfirmsAnIncrementalBackup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, ledgertest.Config{NodeCount: 3})
+	f.takeBackup("--directory", "backups")
+	for _, id := range f.GetRunningIDs() {
+		f.WipeNode(id)
+	}
+	f.mustRun("ledger", "restore", "--data-directory", f.GetDirectory(1), "--lost-members", "2,3", f.getPath("backups"))
+	f.StartNode(1)
+	member, err := protojson.Marshal(f.GetMember(1))
+	require.NoError(t, err)
+	f.writeFile("member.json", string(member))
+	f.writeFile("config.toml", "genesis = 'genesis.json'\nmembers = ['member.json']\n")
+	f.takeBackup("--directory", "backups")
+}

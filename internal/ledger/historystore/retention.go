@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -58,14 +59,26 @@ func (s *Store) UseColdDirectory(path string) error {
 	return d.setLayoutLocked(layout{ColdDirectory: path})
 }
 
+// GetColdDirectory returns the recorded path if a segment has moved there, and otherwise nothing.
+func (s *Store) GetColdDirectory() string {
+	if !s.hasColdSegment() {
+		return ""
+	}
+	return s.directory.getLayout().ColdDirectory
+}
+
+func (s *Store) hasColdSegment() bool {
+	return slices.ContainsFunc(s.directory.files, func(file *segmentedFile) bool {
+		return len(file.listSegments(math.MaxInt64, func(stored segment) bool { return stored.isCold })) > 0
+	})
+}
+
 // CheckColdDirectory returns an error while the directory of a cold segment is missing. Its records then appear damaged.
 func (s *Store) CheckColdDirectory() error {
-	for _, file := range s.directory.files {
-		if len(file.listSegments(math.MaxInt64, func(stored segment) bool { return stored.isCold })) > 0 {
-			return s.statColdDirectory()
-		}
+	if !s.hasColdSegment() {
+		return nil
 	}
-	return nil
+	return s.statColdDirectory()
 }
 
 func (s *Store) statColdDirectory() error {

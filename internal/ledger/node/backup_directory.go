@@ -71,13 +71,13 @@ func OpenBackupDirectory(initial *apiv1.Genesis, directory string) (io.ReadSeekC
 }
 
 // RepairFromBackupDirectory is RepairDirectory for an incremental backup, which may itself be damaged elsewhere.
-func RepairFromBackupDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, backupDirectory string) (repairCount uint64, _ error) {
+func RepairFromBackupDirectory(initial *apiv1.Genesis, dataDirectory, coldVolume string, logger *slog.Logger, backupDirectory string) (repairCount uint64, _ error) {
 	err := readBackupDirectory(initial, backupDirectory, func(config machinestore.Config) error {
 		backup, err := historystore.OpenStore(config.FS, config.Directory)
 		if err != nil {
 			return err
 		}
-		repairCount, err = repairFromFrames(initial, dataDirectory, logger, func(*historystore.Store) io.ReaderAt { return backup.GetFrames() })
+		repairCount, err = repairFromFrames(initial, dataDirectory, coldVolume, logger, func(*historystore.Store) io.ReaderAt { return backup.GetFrames() })
 		return errors.Join(err, backup.Close())
 	})
 	return repairCount, err

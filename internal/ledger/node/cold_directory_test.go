@@ -1,11 +1,20 @@
 package node_test
 
 import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
@@ -18,18 +27,29 @@ type coldLedger struct {
 	*administeredLedger
 	t      *testing.T
 	volume string
+	// isHanging makes each call of a node to the volume block until the test ends.
+	isHanging [4]atomic.Bool
 }
 
 func startColdLedger(t *testing.T) *coldLedger {
 	l := &coldLedger{t: t, volume: t.TempDir()}
+	release := make(chan struct{})
 	created := map[protocol.ReplicaID]bool{}
 	l.administeredLedger = startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Second, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
 		config.Retention = node.Retention{ColdDirectory: l.volume, Period: 3 * time.Second, SegmentBytes: 4096}
+		config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if l.isHanging[id].Load() && strings.HasPrefix(operation.Path, l.volume) {
+				<-release
+				return syscall.EIO
+			}
+			return nil
+		}))
 		if !created[id] {
 			created[id] = true
 			require.NoError(t, os.Mkdir(filepath.Join(l.volume, config.Key.Public().FormatWithChecksum()), 0o700))
 		}
 	}})
+	t.Cleanup(func() { close(release) })
 	l.Fund(l.account, 70)
 	l.Launch()
 	forEachNode(func(id protocol.ReplicaID) {
@@ -59,4 +79,40 @@ func TestNodesStartWithoutTheirColdDirectories(t *testing.T) {
 		require.NoDirExists(t, filepath.Join(l.GetDirectory(id), "replica", "quarantine"))
 		require.FileExists(t, filepath.Join(l.GetDirectory(id), "key-chain"))
 	}, 1, 2, 3)
+}
+
+func TestNodeWithAHungColdVolumeCatchesUpAndStops(t *testing.T) {
+	l := startColdLedger(t)
+	l.isHanging[3].Store(true)
+	stopped := make(chan error, 1)
+	go func() { stopped <- l.TryStopNode(3) }()
+	l.WaitUntil("node 3 has stopped", func() bool { return len(stopped) > 0 })
+	require.NoError(t, <-stopped)
+	require.NoError(t, os.RemoveAll(filepath.Join(l.GetDirectory(3), "replica")))
+	l.Fund(l.account, 7)
+	l.StartNode(3)
+	l.requireBalance(77, 3)
+}
+
+func TestNodeWithoutItsColdDirectoryRefusesABackupBeforeItReadsARecord(t *testing.T) {
+	l := startColdLedger(t)
+	forEachNode(l.restartWithoutColdDirectory, 1, 2, 3)
+	admin := l.NewClient(l.AdminKey)
+	l.WaitUntil("the refusal names the cold directory", func() bool {
+		ctx, cancel := context.WithTimeout(l.NewContext(), time.Second)
+		defer cancel()
+		var backup bytes.Buffer
+		err := admin.Backup(ctx, &backup)
+		require.Zero(t, backup.Len())
+		return strings.Contains(err.Error(), "cold directory is unavailable")
+	})
+}
+
+func TestSalvageReadsTheColdDirectoryAtItsNewPath(t *testing.T) {
+	l := startColdLedger(t)
+	forEachNode(l.StopNode, 1, 2, 3)
+	movedVolume := filepath.Join(t.TempDir(), "rescued")
+	require.NoError(t, os.Rename(l.volume, movedVolume))
+	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(1), movedVolume, t.TempDir(), slog.New(slog.DiscardHandler), io.Discard)
+	require.NoError(t, err)
 }

@@ -86,7 +86,7 @@ func (l *administeredLedger) takeBackup() []byte {
 func (l *administeredLedger) salvageNode(id protocol.ReplicaID) []byte {
 	l.StopNode(id)
 	var backup bytes.Buffer
-	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), l.t.TempDir(), slog.New(slog.DiscardHandler), &backup)
+	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), "", l.t.TempDir(), slog.New(slog.DiscardHandler), &backup)
 	require.NoError(l.t, err)
 	return backup.Bytes()
 }
@@ -222,7 +222,7 @@ func TestRestoreKeepsTheIntactHistoryOrRefusesTheSalvagesOfAFork(t *testing.T) {
 		backups[id] = l.salvageNode(id)
 	}
 	for _, id := range founderIDs {
-		_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), t.TempDir(), slog.New(slog.DiscardHandler), new(bytes.Buffer))
+		_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), "", t.TempDir(), slog.New(slog.DiscardHandler), new(bytes.Buffer))
 		require.ErrorContains(t, err, "holds a fork")
 		require.NoError(t, os.Remove(getMarkerPath(id)))
 		backups[id] = l.salvageNode(id)
@@ -310,7 +310,7 @@ func TestScrubFindsDamageThatOnlyABackupRepairs(t *testing.T) {
 		l.WaitUntil("the scrub finds the damage", func() bool { return l.GetNodeStatus(1).GetHistoryDamaged() })
 		l.Fund(l.account, 1)
 		l.StopNode(1)
-		repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), slog.New(slog.DiscardHandler), bytes.NewReader(source))
+		repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), "", slog.New(slog.DiscardHandler), bytes.NewReader(source))
 		require.NoError(t, err)
 		require.EqualValues(t, 1, repairCount)
 		l.StartNode(1)

@@ -65,7 +65,7 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options machine
 			return started, fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
 		}
 	}
-	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, retention, func(ledger *machinestore.Machine, log *replicastorage.Store) (err error) {
+	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, retention, "", func(ledger *machinestore.Machine, log *replicastorage.Store) (err error) {
 		started.VoterIDs, err = ledger.StartLineage(log, options)
 		return err
 	})
@@ -74,13 +74,14 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options machine
 			err = errors.Join(err, vfs.Default.RemoveAll(vfs.Default.PathJoin(dataDirectory, name)))
 		}
 	}
-	return started, errors.Join(err, transferToDirectoryOwner(dataDirectory))
+	return started, errors.Join(err, transferToDirectoryOwner(dataDirectory), transferColdFiles(retention.ColdDirectory, dataDirectory))
 }
 
 // SalvageDirectory writes a backup of everything that a stopped node's dataDirectory holds. The directory may be the only
-// copy, and on a full or read-only disk, so the work is done on a temporary copy in scratchDirectory.
+// copy, and on a full or read-only disk, so the work is done on a temporary copy in scratchDirectory. coldVolume is the
+// setting cold_directory, or empty for the path that the node has last used.
 func SalvageDirectory(
-	initial *apiv1.Genesis, dataDirectory, scratchDirectory string, logger *slog.Logger, backup io.Writer,
+	initial *apiv1.Genesis, dataDirectory, coldVolume, scratchDirectory string, logger *slog.Logger, backup io.Writer,
 ) (summary machinestore.HistorySummary, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return summary, err
@@ -102,7 +103,7 @@ func SalvageDirectory(
 			return summary, err
 		}
 	}
-	return useStoppedNode(initial, copyDirectory, Retention{}, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
+	return useStoppedNode(initial, copyDirectory, Retention{}, coldVolume, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		if expected, holdsRecords, err := readSnapshotTree(initial, log, logger); err != nil {
 			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
 		} else if holdsRecords {
@@ -144,12 +145,20 @@ func checkDataDirectory(dataDirectory string) error {
 type offlineAction func(*machinestore.Machine, *replicastorage.Store) error
 
 // useStoppedNode runs action on the files of dataDirectory, which the caller has locked.
-func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, retention Retention, action offlineAction) (_ machinestore.HistorySummary, err error) {
+func useStoppedNode(
+	initial *apiv1.Genesis, dataDirectory string, retention Retention, coldVolume string, action offlineAction,
+) (_ machinestore.HistorySummary, err error) {
 	ledger, err := machinestore.Open(machinestore.Config{Genesis: initial, Directory: vfs.Default.PathJoin(dataDirectory, historyDirectoryName), Retention: retention})
 	if err != nil {
 		return machinestore.HistorySummary{}, err
 	}
 	defer func() { err = errors.Join(err, ledger.Close()) }()
+	// The recorded path ends with the node's public key, so this needs no key file.
+	if recorded := ledger.GetHistory().GetColdDirectory(); coldVolume != "" && recorded != "" {
+		if err := ledger.GetHistory().UseColdDirectory(filepath.Join(coldVolume, filepath.Base(recorded))); err != nil {
+			return machinestore.HistorySummary{}, err
+		}
+	}
 	if err := ledger.GetHistory().CheckColdDirectory(); err != nil {
 		return machinestore.HistorySummary{}, err
 	}
@@ -168,16 +177,16 @@ type RepairSource interface {
 }
 
 // RepairDirectory rewrites the damaged records of a stopped node from source, a backup, an export or the history/records
-// file of another node. It returns the number of damaged parts.
-func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source RepairSource) (repairCount uint64, _ error) {
-	return repairFromFrames(initial, dataDirectory, logger, func(store *historystore.Store) io.ReaderAt {
+// file of another node. It returns the number of damaged parts. coldVolume is as in SalvageDirectory.
+func RepairDirectory(initial *apiv1.Genesis, dataDirectory, coldVolume string, logger *slog.Logger, source RepairSource) (repairCount uint64, _ error) {
+	return repairFromFrames(initial, dataDirectory, coldVolume, logger, func(store *historystore.Store) io.ReaderAt {
 		return openFrames(initial, io.NewSectionReader(zeroingReader{source, logger}, 0, source.Size()), store)
 	})
 }
 
 // repairFromFrames passes the damaged store to getFrames.
 func repairFromFrames(
-	initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, getFrames func(*historystore.Store) io.ReaderAt,
+	initial *apiv1.Genesis, dataDirectory, coldVolume string, logger *slog.Logger, getFrames func(*historystore.Store) io.ReaderAt,
 ) (repairCount uint64, err error) {
 	if err := checkDataDirectory(dataDirectory); err != nil {
 		return 0, err
@@ -187,7 +196,7 @@ func repairFromFrames(
 		return 0, err
 	}
 	defer lock.Close()
-	_, err = useStoppedNode(initial, dataDirectory, Retention{}, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
+	_, err = useStoppedNode(initial, dataDirectory, Retention{}, coldVolume, func(ledger *machinestore.Machine, log *replicastorage.Store) error {
 		expected, holdsRecords, err := readSnapshotTree(initial, log, logger)
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)

@@ -38,7 +38,7 @@ func TestSalvageNeedsNoWritePermission(t *testing.T) {
 	require.NoError(t, err)
 	defer lockFile.Close()
 	probe := &lockProbe{file: lockFile}
-	_, err = node.SalvageDirectory(l.Genesis, directory, scratchDirectory, slog.New(slog.DiscardHandler), probe)
+	_, err = node.SalvageDirectory(l.Genesis, directory, "", scratchDirectory, slog.New(slog.DiscardHandler), probe)
 	require.NoError(t, err)
 	require.True(t, probe.wasLocked, "a node could start on the directory during the salvage")
 }

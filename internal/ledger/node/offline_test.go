@@ -54,16 +54,16 @@ func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(directory, "history", "records"), 0))
 	damaged, scratchDirectory := readDirectory(t, directory), t.TempDir()
 
-	_, err := node.SalvageDirectory(l.Genesis, directory, scratchDirectory, logger, io.Discard)
+	_, err := node.SalvageDirectory(l.Genesis, directory, "", scratchDirectory, logger, io.Discard)
 	require.ErrorContains(t, err, "run 'ledger repair' first")
-	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(nil))
+	_, err = node.RepairDirectory(l.Genesis, directory, "", logger, bytes.NewReader(nil))
 	require.ErrorContains(t, err, "no intact copy of record 0")
-	_, err = node.RepairDirectory(l.Genesis, directory, logger, unreadableSource{})
+	_, err = node.RepairDirectory(l.Genesis, directory, "", logger, unreadableSource{})
 	require.ErrorContains(t, err, "no intact copy of record 0")
 	require.Equal(t, damaged, readDirectory(t, directory))
 	require.Empty(t, readDirectory(t, scratchDirectory))
 
-	repairCount, err := node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(backup))
+	repairCount, err := node.RepairDirectory(l.Genesis, directory, "", logger, bytes.NewReader(backup))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, repairCount)
 	l.StartNode(1)
@@ -86,9 +86,9 @@ func TestOfflineCommandsRefuseAFork(t *testing.T) {
 	backup, directory, logger := l.takeBackup(), l.GetDirectory(1), slog.New(slog.DiscardHandler)
 	l.StopNode(1)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "replica", "forked"), nil, 0o600))
-	_, err := node.SalvageDirectory(l.Genesis, directory, t.TempDir(), logger, io.Discard)
+	_, err := node.SalvageDirectory(l.Genesis, directory, "", t.TempDir(), logger, io.Discard)
 	require.ErrorContains(t, err, "holds a fork")
-	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(backup))
+	_, err = node.RepairDirectory(l.Genesis, directory, "", logger, bytes.NewReader(backup))
 	require.ErrorContains(t, err, "holds a fork")
 }
 
@@ -134,7 +134,7 @@ func TestSalvageTakesDamagedRecordsFromAReceivedSnapshot(t *testing.T) {
 	// A crash while the node copies the snapshot's records leaves them incomplete.
 	require.NoError(t, os.Truncate(filepath.Join(l.GetDirectory(3), "history", "records"), 10))
 	truncatedBackup := l.salvageNode(3)
-	_, err := node.RepairDirectory(l.Genesis, l.GetDirectory(3), slog.New(slog.DiscardHandler), bytes.NewReader(nil))
+	_, err := node.RepairDirectory(l.Genesis, l.GetDirectory(3), "", slog.New(slog.DiscardHandler), bytes.NewReader(nil))
 	require.ErrorContains(t, err, "needs no repair")
 
 	for _, backup := range [][]byte{damagedBackup, truncatedBackup} {
@@ -187,7 +187,7 @@ func TestRepairReadsPastAnyBlockBeforeTheNeededRecords(t *testing.T) {
 		for _, blockIndex := range []int64{0, 1, 2, 30, 64} {
 			require.NoError(t, os.Truncate(path, 400<<10))
 			source := damagedSource{bytes.NewReader(content), blockIndex}
-			repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), slog.New(slog.DiscardHandler), source)
+			repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), "", slog.New(slog.DiscardHandler), source)
 			require.NoError(t, err, "block %d of the %s", blockIndex, name)
 			require.Positive(t, repairCount)
 		}
@@ -209,7 +209,7 @@ func TestRepairReadsPastAnUnreadableBlockOfItsSource(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(path, 2*historystore.DiskBlockBytes))
 	source := io.NewSectionReader(badFirstBlockReader{bytes.NewReader(records)}, 0, int64(len(records)))
-	repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), slog.New(slog.DiscardHandler), source)
+	repairCount, err := node.RepairDirectory(l.Genesis, l.GetDirectory(1), "", slog.New(slog.DiscardHandler), source)
 	require.NoError(t, err)
 	require.Positive(t, repairCount)
 }

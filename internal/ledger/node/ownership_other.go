@@ -6,3 +6,5 @@ package node
 func CreateDirectoryForKeyOwner(_, _ string) error { return nil }
 
 func transferToDirectoryOwner(string) error { return nil }
+
+func transferColdFiles(string, string) error { return nil }

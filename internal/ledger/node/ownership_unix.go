@@ -80,3 +80,34 @@ func changeOwner(directory fs.FS, userID uint32, change func(path string) error)
 	}
 	return err
 }
+
+// transferColdFiles gives root's files in coldDirectory, which may be empty, to the owner of dataDirectory.
+func transferColdFiles(coldDirectory, dataDirectory string) error {
+	if os.Geteuid() != 0 || coldDirectory == "" {
+		return nil
+	}
+	info, err := os.Stat(dataDirectory)
+	if err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(coldDirectory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	owner := info.Sys().(*syscall.Stat_t)
+	return changeFilesOfOwner(root.FS(), 0, func(name string) error { return root.Lchown(name, int(owner.Uid), int(owner.Gid)) })
+}
+
+// changeFilesOfOwner calls change for each regular file of userID that is directly in directory.
+func changeFilesOfOwner(directory fs.FS, userID uint32, change func(name string) error) error {
+	entries, err := fs.ReadDir(directory, ".")
+	for _, entry := range entries {
+		if info, infoErr := entry.Info(); infoErr != nil {
+			err = errors.Join(err, infoErr)
+		} else if info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Uid == userID {
+			err = errors.Join(err, change(entry.Name()))
+		}
+	}
+	return err
+}

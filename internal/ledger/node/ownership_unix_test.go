@@ -4,6 +4,7 @@ package node
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,4 +31,18 @@ func TestInitLeavesItsFilesToTheOwnerOfTheDirectory(t *testing.T) {
 	}
 	require.Empty(t, listForeignPaths(ownerID))
 	require.Subset(t, listForeignPaths(ownerID+1), []string{"lock", "replica", "replica/log", "history/records"})
+}
+
+func TestOnlyTheCallersColdFilesChangeOwner(t *testing.T) {
+	directory, userID := t.TempDir(), uint32(os.Geteuid())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "records.000000.zst"), nil, 0o600))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "other"), 0o700))
+	for ownerID, expected := range map[uint32][]string{userID: {"records.000000.zst"}, userID + 1: nil} {
+		var names []string
+		require.NoError(t, changeFilesOfOwner(os.DirFS(directory), ownerID, func(name string) error {
+			names = append(names, name)
+			return nil
+		}))
+		require.Equal(t, expected, names)
+	}
 }

@@ -79,6 +79,11 @@ func (s *service) Export(ctx context.Context, request *apiv1.ExportRequest, stre
 			return err
 		}
 	}
+	if header.FirstRecordIndex == 0 {
+		if err := s.requireWholeHistory(); err != nil {
+			return err
+		}
+	}
 	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error { return s.ledger.GetHistory().WriteExportPart(writer, header, start) })
 }
 
@@ -98,8 +103,19 @@ func (s *service) Backup(ctx context.Context, _ *apiv1.BackupRequest, stream *co
 	if err := s.requireBackupKey(ctx); err != nil {
 		return err
 	}
+	if err := s.requireWholeHistory(); err != nil {
+		return err
+	}
 	holder := quotaHolder{key: s.identifyCaller(ctx).key, class: trustedSigner}
 	return s.sendFile(ctx, holder, stream, func(writer io.Writer) error { return s.replica.Backup(ctx, writer) })
+}
+
+// requireWholeHistory refuses a download before its first byte, after which a client can no longer fail over.
+func (s *service) requireWholeHistory() error {
+	if err := s.ledger.GetHistory().CheckColdDirectory(); err != nil {
+		return newError(connect.CodeUnavailable, "node %d: %w", s.id, err)
+	}
+	return nil
 }
 
 // requireBackupKey admits the admin and the ledger members. A backup holds nothing secret, but taking one pauses the

@@ -38,9 +38,10 @@ func openStorage(config *Config) (_ *storage, err error) {
 	if opened.lock, err = lockDirectory(config.FS, config.DataDirectory); err != nil {
 		return nil, err
 	}
+	historyDirectory := config.FS.PathJoin(config.DataDirectory, historyDirectoryName)
 	opened.machine, err = machinestore.Open(machinestore.Config{
 		Members: config.Members,
-		Genesis: config.Genesis, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, historyDirectoryName), Retention: config.Retention,
+		Genesis: config.Genesis, FS: &coldVolumeFS{FS: config.FS, localDirectory: historyDirectory}, Directory: historyDirectory, Retention: config.Retention,
 	})
 	if err != nil {
 		return nil, err
