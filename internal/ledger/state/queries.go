@@ -202,7 +202,9 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 	if found == nil || !found.isOpen() {
 		return nil
 	}
-	return s.newRoute(found, found.Record.RelayIds)
+	route := s.newRoute(found, found.Record.RelayIds)
+	route.RunStatus = s.getRunStatus(found)
+	return route
 }
 
 // GetLastRoute returns nil unless the stream has closed under rules 3. The route has the version of the closed record.

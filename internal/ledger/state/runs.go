@@ -21,6 +21,8 @@ const (
 	maxEndsPerUpdate = 2
 	// unitsPerRunUpdate is the size of the largest update of one log, in fee units.
 	unitsPerRunUpdate = 2
+	// runStatusRulesVersion adds StreamRoute.run_status, continues the generations of a name, and lets a restore's run last.
+	runStatusRulesVersion = 5
 )
 
 func (s *State) hasRunLogs() bool { return s.rules.version >= runlog.RulesVersion }
@@ -47,8 +49,7 @@ func (s *State) updateRuns(signer identity.PublicKey, updates []*apiv1.RunUpdate
 	for _, update := range updates {
 		if log := s.computeRunLog(signer, update); log != nil {
 			updated := lookUp(s.streams, update.StreamId)
-			updated.RunLog = log
-			s.indexRunLog(updated)
+			s.changeRunLog(updated, func() { updated.RunLog = log })
 		}
 	}
 	return nil
@@ -100,6 +101,39 @@ func (s *State) mayEndRuns(key identity.PublicKey) bool {
 	return s.hasRunLogs() && s.publishers[key] != nil
 }
 
+// changeRunLog calls change, which modifies the stream's log.
+func (s *State) changeRunLog(changed *stream, change func()) {
+	previous := s.getRunStatus(changed)
+	change()
+	if s.indexRunLog(changed); !s.getRunStatus(changed).EqualVT(previous) {
+		s.markRouteChanged(changed)
+	}
+}
+
+// getRunStatus returns StreamRoute.run_status.
+func (s *State) getRunStatus(found *stream) *apiv1.RunStatus {
+	if s.rules.version < runStatusRulesVersion || !found.isOpen() {
+		return nil
+	}
+	return runlog.GetStatus(found.RunLog)
+}
+
+// activateRunStatus converts a state of rules 4.
+func (s *State) activateRunStatus() {
+	for _, live := range s.liveStreams {
+		if s.getRunStatus(live) != nil {
+			s.markRouteChanged(live)
+		}
+	}
+}
+
+// continueRunLog takes a new stream, and the last one of its name.
+func (s *State) continueRunLog(opened, predecessor *stream) {
+	if s.rules.version >= runStatusRulesVersion {
+		opened.RunLog = runlog.NewSuccessorLog(predecessor.RunLog)
+	}
+}
+
 func (s *State) indexRunLog(indexed *stream) {
 	if runlog.NeedsSeal(indexed.RunLog) {
 		s.undatedRunLogs.add(indexed.getID())
@@ -110,8 +144,9 @@ func (s *State) indexRunLog(indexed *stream) {
 // A node can still renew a lease from the state before that seal until it is too old, and a seal can lead the clocks by under a grace.
 func (s *State) dateSupersededRuns(now protocol.Timestamp) {
 	lastRenewal := max(now, s.GetTime()).Add(genesis.GetMaxStateAge(s.parameters) + genesis.GetPresenceGrace(s.parameters))
-	for id := range s.undatedRunLogs {
-		runlog.DateSupersededRuns(lookUp(s.streams, id).RunLog, lastRenewal)
+	for _, id := range s.undatedRunLogs.getSorted() {
+		dated := lookUp(s.streams, id)
+		s.changeRunLog(dated, func() { runlog.DateSupersededRuns(dated.RunLog, lastRenewal) })
 	}
 	clear(s.undatedRunLogs)
 }
@@ -139,7 +174,12 @@ func (s *State) RecordRestore(restoredAt protocol.Timestamp) {
 	}
 	s.header.RestoredAtMs = int64(restoredAt)
 	for _, live := range s.liveStreams {
-		s.addForgottenRuns(live)
+		s.changeRunLog(live, func() {
+			s.addForgottenRuns(live)
+			if last := runlog.GetLastRun(live.RunLog); s.rules.version >= runStatusRulesVersion && last != nil && last.Id == 0 {
+				last.MaxOfflineMs = maxOfflineMs // The lost history may have raised the setting.
+			}
+		})
 	}
 }
 

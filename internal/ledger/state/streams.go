@@ -60,6 +60,7 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 	})
 	if predecessor != nil {
 		opened.ClosureChangeNumber = predecessor.ClosureChangeNumber
+		s.continueRunLog(opened, predecessor)
 	}
 	s.addForgottenRuns(opened)
 	s.markRouteChanged(opened)

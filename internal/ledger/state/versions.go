@@ -294,4 +294,5 @@ func (s *State) activateRules5() {
 	s.court.ActivateRules5()
 	s.listDormantRelaysAsAbsent()
 	evidence.New(payLedger{s}).ActivateRules5()
+	s.activateRunStatus()
 }
