@@ -182,7 +182,7 @@ func (s *Subscription) reportProvisionalRun(after protocol.Sequence, generation 
 }
 
 func (s *Subscription) reportPossibleGap(after, until protocol.Sequence) {
-	s.order.uncertainAfter, s.order.uncertainUntil = s.order.head, until
+	s.order.uncertainAfter, s.order.uncertainUntil = max(s.order.head, after), until
 	s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: true})
 }
 

@@ -266,7 +266,23 @@ func TestStartScenarios(t *testing.T) {
 			m.requireNoGap()
 		},
 		"latest_after_a_restore_is_a_possible_gap": func(t *testing.T, m *model) { m.requireGapOfRestore(t, Mode{Start: StartLatest}) },
-		"resume_after_a_restore_is_a_possible_gap": func(t *testing.T, m *model) { m.requireGapOfRestore(t, Mode{Start: StartAfter, After: m.getHead()}) },
+		"resume_after_a_restore_is_a_possible_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.requireGapOfRestore(t, Mode{Start: StartAfter, After: m.getHead()})
+		},
+		"gap_of_a_restore_hides_no_earlier_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			crashedHead := m.getHead()
+			m.stopPublisher(false)
+			m.startPublisher(true)
+			m.publishBatches(2, time.Second)
+			m.route.RestoredGeneration = wire.GetGeneration(m.getHead()) + 1
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: crashedHead}})
+			m.advance(deadline)
+			gaps := m.listActions(ActionGap)
+			require.Len(t, gaps, 2)
+			require.Equal(t, crashedHead, gaps[1].After)
+		},
 		"latest_in_an_overlapping_run": func(_ *testing.T, m *model) {
 			m.requireOneGapAround(m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}}))
 		},

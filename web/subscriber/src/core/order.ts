@@ -172,7 +172,7 @@ export function reportProvisionalRun(core: Core, after: Sequence, generation: bi
 }
 
 export function reportPossibleGap(core: Core, after: Sequence, until: Sequence): void {
-  core.order.uncertainAfter = core.head;
+  core.order.uncertainAfter = getHigher(core.head, after);
   core.order.uncertainUntil = until;
   core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: true });
 }
