@@ -119,7 +119,7 @@ known-bugs: build
 	@test/reproductions/run $(BUGS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.
-robustness: build $(foreach commit,07b094b a889453 befb9ec,out/releases/$(commit)/streamjury)
+robustness: build $(foreach commit,07b094b a889453 befb9ec 77964582,out/releases/$(commit)/streamjury)
 	go run ./test/robustness/clockoverlay out/clock
 	go build -trimpath -overlay out/clock/overlay.json -o out/clock/ ./cmd/streamjury
 	go run ./test/robustness --clock-binary out/clock/streamjury $(ROBUSTNESS_FLAGS)

@@ -27,6 +27,7 @@ var requiredCounts = []string{
 	"faults: relay upgrade",
 	"faults: publisher restart",
 	"faults: publisher kill",
+	"faults: publisher upgrade",
 	"faults: publisher start on an empty disk",
 	"faults: publisher overlap",
 	"faults: publisher key rotation",

@@ -11,14 +11,18 @@ import (
 )
 
 // injectFaults runs the scenario and the ledger's episodes and, at the same time, the faults of relays, publishers and
-// the sponsor. The subscribers cannot connect to an earlier release, so an upgrade precedes the data path's faults.
+// the sponsor. An upgrade precedes the data path's faults, and the traffic too if the wire version differs.
 func (r *run) injectFaults(ctx context.Context, episodes []episode) error {
 	ledger := &ledgerInjector{run: r, random: r.newRandom("ledger faults", 0), damageCount: int(r.seed % 4)}
 	if r.history.IsUpgraded {
 		if err := ledger.upgradeLedger(ctx); err != nil {
 			return err
 		}
-		if err := errors.Join(r.upgradeDataPath(ctx), r.startTraffic(ctx)); err != nil {
+		startNewPublishers := r.startTraffic
+		if r.scenario == scenarioLiveUpgrade {
+			startNewPublishers = r.upgradePublishers
+		}
+		if err := errors.Join(r.upgradeDataPath(ctx), startNewPublishers(ctx)); err != nil {
 			return err
 		}
 	}

@@ -21,8 +21,8 @@ import (
 
 // A full run has at least the default size, and every scenario and episode.
 const (
-	defaultFaultCount   = 400
-	defaultNetworkCount = 5
+	defaultFaultCount   = 480
+	defaultNetworkCount = 6
 )
 
 func main() {

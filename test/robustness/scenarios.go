@@ -20,6 +20,8 @@ const (
 	scenarioUpgrade       scenario = "upgrade"
 	scenarioSecondUpgrade scenario = "second_upgrade"
 	scenarioThirdUpgrade  scenario = "third_upgrade"
+	// scenarioLiveUpgrade starts from the fourth release, whose wire version lets the streams flow throughout.
+	scenarioLiveUpgrade scenario = "live_upgrade"
 
 	founderCount = 3
 	maxNodeCount = 7
@@ -27,10 +29,10 @@ const (
 	upgradeEpochCount = 12
 )
 
-var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioSecondUpgrade, scenarioThirdUpgrade}
+var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioSecondUpgrade, scenarioThirdUpgrade, scenarioLiveUpgrade}
 
 // initialReleases holds the commit from which each upgrade starts.
-var initialReleases = map[scenario]string{scenarioUpgrade: "07b094b", scenarioSecondUpgrade: "a889453", scenarioThirdUpgrade: "befb9ec"}
+var initialReleases = map[scenario]string{scenarioUpgrade: "07b094b", scenarioSecondUpgrade: "a889453", scenarioThirdUpgrade: "befb9ec", scenarioLiveUpgrade: "77964582"}
 
 // growLedger grows three founders to seven members, wipes the founders, rolls them back to the time when they were the
 // whole ledger, and removes two members.
@@ -123,7 +125,7 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 			_, errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
 			restart := end()
 			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: restart, RelayID: relay.id, IsRestart: true})
-			if r.scenario != scenarioThirdUpgrade { // The first two releases send their keepalives to one node, which is no sighting.
+			if r.scenario == scenarioUpgrade || r.scenario == scenarioSecondUpgrade { // The first two releases send their keepalives to one node, which is no sighting.
 				unseen := history.Interval{Start: r.activationStart, End: restart.Start}
 				appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: unseen, RelayID: relay.id, IsRestart: true, IsRunning: true})
 			}
@@ -132,4 +134,19 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 	group.Wait()
 	r.sponsor.Binary = r.binary
 	return errors.Join(append(errs, r.registerServices(), r.restartSponsor(ctx, 0))...)
+}
+
+// upgradePublishers restarts each publisher on the new release.
+func (r *run) upgradePublishers(ctx context.Context) error {
+	f := &streamInjector{run: r}
+	for _, s := range r.streams {
+		end := r.startFault("publisher upgrade", s.source.StreamName)
+		s.publisher.Binary = r.binary
+		err := f.restartPublisher(ctx, s)
+		end()
+		if err := errors.Join(err, r.waitForCurrentRun(ctx, s)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

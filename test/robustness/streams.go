@@ -76,6 +76,9 @@ func (r *run) launchNetwork(ctx context.Context) error {
 			standby:           r.NewProcess("publisher-"+name+"-b", "publish", name, "--timeout", recoveryTimeout.String()),
 		}
 		s.standby.Binary = r.clockBinary
+		if r.scenario == scenarioLiveUpgrade {
+			s.publisher.Binary = r.selectInitialBinary(r.binary)
+		}
 		s.setPublisherKey("publisher.key")
 		r.streams = append(r.streams, s)
 	}
@@ -91,7 +94,7 @@ func (r *run) launchNetwork(ctx context.Context) error {
 	); err != nil {
 		return err
 	}
-	if !r.history.IsUpgraded {
+	if !r.history.IsUpgraded || r.scenario == scenarioLiveUpgrade {
 		if err := r.startTraffic(ctx); err != nil {
 			return err
 		}
