@@ -7,11 +7,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/test/robustness/cluster"
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
@@ -51,25 +49,6 @@ func (r *run) submitUntilAnswered(ctx context.Context, signed *apiv1.Transaction
 	}
 }
 
-// lastReportWarning starts the only line in which a replaced key may lack its fee. The checks of unpaid time judge what that costs.
-const lastReportWarning = "cannot report the relays' service"
-
-type logRange struct {
-	path                   string
-	startOffset, endOffset int
-}
-
-// startKeyReplacement records the part of publisher's log that it writes until end is called.
-func (r *run) startKeyReplacement(publisher *cluster.Process) (end func()) {
-	path := publisher.GetLogPath()
-	getSize := func() int {
-		content, _ := os.ReadFile(path) // checkLogsForUnpaidFees reports an unreadable log.
-		return len(content)
-	}
-	startOffset := getSize()
-	return func() { appendRecord(r, &r.keyReplacements, logRange{path, startOffset, getSize()}) }
-}
-
 // checkLogsForUnpaidFees requires the free units to suffice for the daemons and publishers, whose keys have no balance.
 func (r *run) checkLogsForUnpaidFees() error {
 	for _, process := range r.ListProcesses() {
@@ -77,14 +56,8 @@ func (r *run) checkLogsForUnpaidFees() error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		offset := 0
 		for line := range bytes.Lines(content) {
-			isLastReport := bytes.Contains(line, []byte(lastReportWarning)) && slices.ContainsFunc(r.keyReplacements, func(logged logRange) bool {
-				return logged.path == process.GetLogPath() && logged.startOffset <= offset && offset < logged.endOffset
-			})
-			offset += len(line)
-			isOfReplacedKey := slices.ContainsFunc(r.replacedKeys, func(key string) bool { return bytes.Contains(line, []byte(key)) })
-			if bytes.Contains(line, []byte("(fee_unpaid)")) && !isOfReplacedKey && !isLastReport {
+			if bytes.Contains(line, []byte("(fee_unpaid)")) {
 				r.reportFailure("fees", "%s logged %s", process.Name, bytes.TrimSpace(line))
 				break
 			}

@@ -65,7 +65,6 @@ func (s *recordedStream) recreateStream() error {
 }
 
 func (s *recordedStream) replaceKey() error {
-	appendRecord(s.run, &s.replacedKeys, deriveKey(s.getKeySeed()).Public().String())
 	s.keyCount++
 	return s.runLedgerCommand("stream", "update", s.name, "--sponsor-key", "sponsor.key", "--publisher", deriveKey(s.getKeySeed()).Public().String())
 }

@@ -82,11 +82,6 @@ type run struct {
 	// background holds the goroutines that run until checkNetwork cancels its context.
 	background sync.WaitGroup
 
-	// replacedKeys are those that probeConfirmations has replaced. One that precedes a late round has no free units to report it.
-	replacedKeys []string
-	// keyReplacements has what each publisher logged from the replacement of its key in an episode until its exit.
-	keyReplacements []logRange
-
 	mutex   sync.Mutex
 	history history.History
 }

@@ -204,7 +204,6 @@ func (f *streamInjector) rotatePublisherKey(ctx context.Context, s *stream) erro
 	err = f.replacePublisher(ctx, s, func() error {
 		s.current.ReplacedAt = f.getElapsed()
 		defer s.stopInput()
-		defer f.startKeyReplacement(s.publisher)()
 		return errors.Join(
 			f.runLedgerCommand("stream", "update", s.source.StreamName, "--publisher", key.Public().String(), "--sponsor-key", "sponsor.key"),
 			f.waitForFailure(ctx, s.publisher, s.current))
