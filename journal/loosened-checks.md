@@ -43,9 +43,9 @@ A check that permitted a broken promise was restored, and what then failed is an
 |---|---|---|---|
 | The probes of `withholding` start at two fixed phases | 60948cb5 | **Restored.** "Downtime is excused only if it is unpaid", and [an epoch's end hides some](bugs/epoch-end-shortens-claimed-outage.md) | The model claims 1.68 s for 4 s. Three networks, with six partitions at the avoided phases, passed narrowly |
 | `withholding` counts a deduction from a joined epoch | 96594fb9 | Upheld: the relay lost that pay, after the outage began | Its planted violation |
-| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | Too lenient: it hid that a replaced key cannot report a partition of the ledger | A tester's run lost a fifth of the pay |
+| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | **Restored.** Free units must suffice for honest use, and it hid that [such a key could not report an outage](bugs/fixed/replaced-key-cannot-report-partition.md). That is fixed, so nothing fails | The probe `confirmations`, with 24 replaced keys |
 | `gaps` permits a possible gap at a start without the ledger | d4e68926, 0e8944a1 | Kept to bound an **[open bug](bugs/start-without-ledger-gives-gap.md),** which now has an expected failure | The publisher's model |
-| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". It also permits one at every later start, although the successor has closed, which a tester found to be a bug | Read |
+| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". **Too lenient, and not tightened:** it also permits one at every later start, where the guide ends that with a restart on the same directory | Read |
 | A publisher that started in an outage may fail after a restore | eb91d3cf, b3efb5e2, 2b11e965 | Upheld: it confirmed nothing, and says so. P9 covers only what it "saw confirmed" | Its planted violation |
 | `sightings` permits pay for the ends of a stop | 679092cc, 6c0de4ce, c38482eb | Kept to bound an **[open bug](bugs/ends-of-a-stop-are-paid.md),** which now has an expected failure: P6 pays "only for time that it served" | 28 s of each of two stops are paid |
 | `sightings` replaces the bounds on carried and reported service | 3fd2ec3a | Upheld: it bounds both, and each share, by the evidence in the export | Read |
@@ -53,7 +53,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 | An old disk's outage lasts while all the nodes that the relay knows restart | 432dff4a | Upheld: the relay delivered nothing then, and P8 lets that cost "its pay for that time" | Its planted violations |
 | A dead relay's suspension needs no jury | d41a6a3c | Upheld: P1 is about an "ejection", which never rests on "a missing keepalive" | Read |
 | Refunds of a second sponsor, and `runway_ms`, are not compared | f0e08dbb, c99e3bcb | Upheld: the model has no account for the former, which `conservation` still counts. The latter is no money | Read |
-| No stream flows during an upgrade, and no full run has the four probes | d4e68926, eb91d3cf | Upheld for the cut-over from wire 2. No scenario upgrades the fourth release, whose streams could flow. The probes were never in a full run | Read |
+| No stream flows during an upgrade, and no full run has the four probes | d4e68926, eb91d3cf | **Restored:** `live_upgrade` now starts from the fourth release, and a full run has six networks. Upheld for the cut-over from wire 2, and for the probes, which were never in a full run | One network: 156,650 deliveries, 17 settlements, no violation |
 
 ## Other tests
 
@@ -93,7 +93,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 
 ## Known faults without an open bug
 
-These are recorded only in a guide, a journal entry or the costs of a fix. None has an expected failure.
+These are recorded only in a guide, a journal entry or the costs of a fix. None has an expected failure. The four files in [bugs](bugs) with the status "not reproduced" have none either.
 
 ### A test is possible, and has not been written
 
@@ -101,15 +101,15 @@ Each is a stated limit that a model or a small network could show. Nobody has sh
 
 | Area | Fault |
 |---|---|
-| Lost messages | Retained messages and last values vanish if all relays of a stopped stream restart at once, in rare cases without a gap. Those of a service key that nobody escrowed, or older than the last four, are unreadable |
+| Lost messages | A batch that the only honest relay loses twice in a row is a gap. Retained messages and last values vanish if all relays of a stopped stream restart at once, in rare cases without a gap. Those of a service key that nobody escrowed, or older than the last four, are unreadable |
 | Ledger | `ledger repair` cannot use a source with a damaged header for a node whose first record is damaged. A majority that starts with its clocks ahead stops the ledger until that time |
-| Pay | A change of the counter loses one counter's claims. With over 1,000 relays two counters can apply an account's limit twice. A third maintenance in an epoch is excused only in part, and an absence between two ticks is not seen |
+| Pay | A change of the counter loses one counter's claims. With over 1,000 relays two counters can apply an account's limit twice. A third maintenance in an epoch is excused only in part, and an absence between two ticks, or an overlap of audiences at a closure, is not seen |
 | Pay | An honest relay with a bad path to the sentinel loses most of its pay. The court's levy takes up to 1% of all pay |
 | Books | An abridged settlement has no charges for statements. Earnings omit movements of rules 2. The dashboard can name the wrong cause of a fall in pay |
 | Commands | A timed-out command can undo a later one for programs that set no `known_change_count` |
 | Admission | Another sponsor's idle tickets lower a quota. First-stage tickets can displace a quarter of a relay's bandwidth. Two audiences that jump at once can exceed a quota |
 | Streams | Colluders with three quarters of a stream's relays delay it by half of its deadline. A false cursor makes a publisher renumber. A key replacement without a successful `Close` gives a certain gap for unconfirmed lines |
-| Stalls | A join waits for up to 2 minutes after a silence of all issuers. Two daemons with one relay key can both exit. A relay that a panel has seen drop cannot leave while it is unreachable |
+| Stalls | A join waits for up to 2 minutes after a silence of all issuers, and a wholly vacant route waits for an issuer. Two daemons with one relay key can both exit, or hide behind a load balancer. A relay that a panel has seen drop cannot leave while it is unreachable |
 | Keys | Owner and sponsor keys cannot be replaced, and a stolen key decrypts recorded batches. A page that pins only the sponsor key trusts replaced service keys. Another sponsor can register a forgotten publisher key |
 | Droppers | Closing a sample's first link, and silence on the resumed one, voids that sample |
 
