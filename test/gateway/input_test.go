@@ -165,6 +165,7 @@ func testKeyChange(t *testing.T, n *network) {
 	h, flags := newDurableHistory(t, n, "moved", jetstream.StreamConfig{Retention: jetstream.WorkQueuePolicy})
 	g := n.startGateway("moved-writer", flags...)
 	h.storeInput("", nil)
+	h.waitUntilAccounted(false)
 	waitUntil(t, "the first message is acknowledged", func() bool { return len(h.listStored()) == 0 })
 	n.runCommand("stream", "update", "moved", "--sponsor-key", "admin.key", "--publisher", n.generateKey("next"))
 	waitUntil(t, "the gateway exits", func() bool {
@@ -270,7 +271,7 @@ func testTakeoverWithoutReplies(t *testing.T, n *network) {
 	h := newInputHistory(t, n, "taken", g.natsAddress)
 	require.True(t, h.sendInput())
 	h.waitUntilAccounted(false)
-	n.launchGateway("taken-standby", "--publish", "taken")
+	requirePost(t, http.StatusOK, n.startGateway("taken-standby", "--publish", "taken").httpURL+"taken", "")
 	waitUntil(t, "the first gateway is superseded", func() bool { return h.sendInput() && len(h.listFailures()) > 0 })
 	h.waitUntilAccounted(false)
 	g.waitUntilUnready(t, "unconfirmed")

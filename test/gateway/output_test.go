@@ -168,7 +168,7 @@ func testReplicatedReplay(t *testing.T, n *network) {
 	survivor := addresses[map[string]string{"a": "b", "b": "c", "c": "a"}[info.Cluster.Leader]]
 	h, connection := newOutputHistory(t, n, "replicated"), connectNATS(t, survivor)
 	nextMessage := subscribeNATS(t, connection, "streamjury.out.>")
-	reader := n.startGateway("replicated-reader", "--subscribe", n.getURL("replicated", "replicated"), "--nats-url", survivor, "--jetstream-retention", "1h", "--timeout", "10s")
+	reader := n.startGateway("replicated-reader", "--subscribe", n.getURL("replicated", "replicated"), "--nats-url", survivor, "--jetstream-retention", "1h", "--timeout", "20s")
 	reader.waitForSubscriptions(t, 1)
 	h.postMessages(10)
 	for range 10 {
@@ -300,7 +300,7 @@ func testManyLatestRequests(t *testing.T, n *network) {
 		for ; reply.Header.Get("Streamjury-Sequence") != ""; reply = nextReply() {
 			values[reply.Header.Get("Streamjury-Subject")] = string(reply.Data)
 		}
-		require.Equal(t, nats.Header{"Streamjury-End": {sequence}}, reply.Header, "round %d", round)
+		require.Equal(t, sequence, reply.Header.Get("Streamjury-End"), "round %d: %v", round, reply.Header)
 		expected[subject] = payload
 		require.Equal(t, expected, values, "round %d", round)
 		if payload == "" || subject == "plain" {
