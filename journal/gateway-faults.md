@@ -37,3 +37,17 @@ The gateway evicts at the documented 32 MiB instead, and doubles the server's ow
   those of TLS, and 82 MB in other growing slices, over 4,096 subscriptions. All fill within one batch of the client's stall, so an earlier disconnection would shorten the peak and not lower it. Only subscriptions that GETs share would.
 - A client can still name an output subject as the [reply subject of a JetStream request](bugs/fixed/client-forges-output.md).
 - A durable source's gateway still exits when a stream is taken over or can no longer confirm. Its consumer could not advance, and a restart resumes without a loss.
+
+## Cost
+
+77964582 and this code ran alternately on 32 cores that other work overloaded, so the spread exceeds any difference. Each cell has messages a second.
+
+| Workload | Load average | 77964582 | This code |
+|---|---|---|---|
+| `BenchmarkWatchlist -rate 105000` | 83 to 121 | 103,927; 103,702; 103,455, in 222 to 227 MiB | 99,395; 103,699; 103,486, in 229 to 239 MiB |
+| The same, before the last four fixes | 140 to 297 | 68,434; 95,878; 91,241 | 90,219; 97,387; 103,906 |
+| With `-rate 30000 -streams 500 -nats-input`; two runs | 86 to 188 | 29,871; 29,938 | 29,935; 29,937 |
+| A source's backlog of 300,000 messages of 150 bytes for one stream, with the start | 85 to 119 | 72,762; 66,838; 65,158 | 66,278; 48,998; 73,738 |
+
+The rate includes the wait for the last message. With `-rate 105000 -nats-input` neither version delivered every message at a load average above 160. The added latency, and the rate of a
+replicated replay, were not measured.
