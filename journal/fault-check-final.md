@@ -38,12 +38,12 @@ No run lost or repeated a transaction, forked the ledger, decided on a minority,
 
 | | Find | Cause | Outcome |
 |---|---|---|---|
-| 1 | `sightings`, seed 920100: a dead relay was covered 0.4 s too long | Two nodes restarted with their clocks ahead | [Fixed](bugs/fixed/restarted-node-dates-sightings-ahead.md); [a slow clock](bugs/slow-majority-dates-sightings-early.md) remains open |
-| 2 | `sightings`, seed 920103: a dead relay was reported for 3 s | A publisher's partly corrected clock | [Fixed](bugs/fixed/partial-clock-correction-misdates-service.md); [a publisher with one relay](bugs/uncorroborated-clock-misdates-service.md) remains open |
+| 1 | `sightings`, seed 920100: a dead relay was covered 0.4 s too long | Two nodes restarted with their clocks ahead | [Fixed](bugs/fixed/restarted-node-dates-sightings-ahead.md); [a slow clock](bugs/fixed/slow-majority-dates-sightings-early.md) remains open |
+| 2 | `sightings`, seed 920103: a dead relay was reported for 3 s | A publisher's partly corrected clock | [Fixed](bugs/fixed/partial-clock-correction-misdates-service.md); [a publisher with one relay](bugs/fixed/uncorroborated-clock-misdates-service.md) remains open |
 | 3 | `gaps`, seeds 920104 and 920304: a clean restart gave an uncertain gap | One or two ledger nodes were cut off | [Fixed](bugs/fixed/silent-ledger-node-makes-start-provisional.md) |
 | 4 | `fees`, seeds 920102 and 920201 | A publisher made a last service report after its key was replaced, which has no free units then. In the first run the ledger already had that key's report of the whole outage. No pay was missing | A fault of the checker. It now permits that one line, from the replacement to the exit; a second model checked the change |
 | 5 | `epoch_unpaid_time`, seed 920204: 1 s unpaid for a restart of 0.6 s | Overload; see below | The check is unchanged |
-| 6 | `served_time`, seed 920304: a dead relay was paid for one slot | The ledger's time ran 0.55 s ahead, and the publisher dated an ended period again | [Open](bugs/ended-service-is-dated-again.md) |
+| 6 | `served_time`, seed 920304: a dead relay was paid for one slot | The ledger's time ran 0.55 s ahead, and the publisher dated an ended period again | [Open](bugs/fixed/ended-service-is-dated-again.md) |
 | 7 | `epoch_unpaid_time`, seed 920404: three running relays were unpaid for 2 s | Relays of the third release; see below | Stated in the changelog, with no test of its own. The check is unchanged, and will report it again |
 
 The code behind finds 1 to 3 and 6 is older than 77964582. Their tests fail without load.

@@ -119,10 +119,13 @@ func (c *relayClocks) corroborateTime(hostTime time.Time) (now time.Time, isKnow
 	return c.corroborated.Time().Add(elapsed), c.corroborated != 0
 }
 
-func (p *Publisher) isTimeCorroborated() bool {
+func (p *Publisher) isTimeCorroborated() bool { return p.isTimeConfirmed() || p.view.IsConnected() }
+
+// isTimeConfirmed reports whether getNetworkTime rests on the ledger's clock, or on two that agree.
+func (p *Publisher) isTimeConfirmed() bool {
 	now, isSynchronized := p.view.GetNetworkTime()
 	_, isKnown := p.relayClocks.corroborateTime(now)
-	return isSynchronized || isKnown || p.view.IsConnected()
+	return isSynchronized || isKnown
 }
 
 // getNetworkTime prefers the ledger's time, then the relays', then this host's, and bounds the last two by what the

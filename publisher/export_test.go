@@ -92,3 +92,15 @@ func (p *Publisher) CloseAndGetServiceEnd() time.Time {
 	}
 	return time.UnixMilli(endMs)
 }
+
+// CloseAndSaveServiceAgain returns the number of positions whose service the publisher has dated until its closure, and the number
+// that one more tick dates.
+func (p *Publisher) CloseAndSaveServiceAgain(id StreamID) (firstCount, secondCount int) {
+	served := p.findPublishedStream(id)
+	_ = p.Close()
+	p.removedStreams = append(p.removedStreams, served)
+	p.saveService() // Acks can follow the last tick.
+	firstCount, p.state.service, p.removedStreams = len(p.state.service), serviceLog{}, []*stream{served}
+	p.saveService()
+	return firstCount, len(p.state.service)
+}

@@ -1,13 +1,10 @@
 package publisher_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestPublisherWithOneRelayAndAFastClockDatesNoServiceAhead(t *testing.T) {
@@ -24,9 +21,17 @@ func TestPublisherWithOneRelayAndAFastClockDatesNoServiceAhead(t *testing.T) {
 		n.ledger.StopNode(id)
 	}
 	n.ledger.WaitUntil("the publisher has lost the ledger", func() bool { return !sender.IsConnected() })
-	var violation error
-	if lead := time.Until(sender.CloseAndGetServiceEnd()); lead > time.Hour {
-		violation = fmt.Errorf("service is dated %v ahead", lead)
-	}
-	expectedfailure.Require(t, "uncorroborated-clock-misdates-service", violation, "service is dated")
+	require.LessOrEqual(t, time.Until(sender.CloseAndGetServiceEnd()), time.Hour)
+}
+
+func TestEndedServiceIsDatedOnce(t *testing.T) {
+	n := startNetwork(t)
+	sender := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(sender, "a"))
+	publishedAt := time.Now()
+	require.NoError(t, n.publishConfirmed(sender, "b"))
+	n.ledger.WaitUntil("every relay's service grows", func() bool { return sender.CountServiceAfter(n.stream, publishedAt) >= relayCount })
+	firstCount, secondCount := sender.CloseAndSaveServiceAgain(n.stream)
+	require.Positive(t, firstCount)
+	require.Zero(t, secondCount)
 }

@@ -108,11 +108,16 @@ func (p *Publisher) submitService(ctx context.Context, timeout time.Duration, ou
 
 // saveService takes the streams' service, and stores what lies in the ledger's recent outages, or in one that may be in progress.
 func (p *Publisher) saveService() {
+	isTimeConfirmed := p.isTimeConfirmed()
 	snapshot, now, networkTime := p.view.GetSnapshot(), time.Now(), p.getNetworkTime()
 	status, service := snapshot.Status, p.state.service
 	slots := timeset.NewSlots(snapshot.Parameters, status.GetLaunchTimeMs())
-	for _, served := range p.takeServedStreams() {
-		for _, period := range served.takeService() {
+	var streams []*stream
+	if isTimeConfirmed { // Otherwise the streams keep their service on the monotonic clock, because no date is ever corrected.
+		streams = p.takeServedStreams()
+	}
+	for _, served := range streams {
+		for _, period := range served.takeUndatedService() {
 			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
 			service.addPeriod(servicePosition{uint32(period.Relay), uint32(served.id)}, start.UnixMilli(), end.UnixMilli(), slots)
 		}
@@ -143,6 +148,22 @@ func (p *Publisher) takeServedStreams() []*stream {
 func (s *stream) takeService() (periods []publishercore.ServicePeriod) {
 	s.applyEvent(func(time.Time) { periods = s.core.TakeService() })
 	return s.publisher.pauses.subtractPauses(periods)
+}
+
+// takeUndatedService leaves out each period that has not grown since the last call. A second date, by a corrected clock, would add
+// time after its relay's stop.
+func (s *stream) takeUndatedService() (periods []publishercore.ServicePeriod) {
+	ends := map[protocol.RelayID]time.Time{}
+	for _, period := range s.takeService() {
+		if period.End.After(s.datedServiceEnds[period.Relay]) {
+			periods = append(periods, period)
+		}
+		if period.End.After(ends[period.Relay]) {
+			ends[period.Relay] = period.End
+		}
+	}
+	s.datedServiceEnds = ends
+	return periods
 }
 
 // serviceProgress is what the ledger has acknowledged since lastOutage ended. Repeats would use up the publisher's free fee units.

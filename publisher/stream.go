@@ -32,6 +32,9 @@ type stream struct {
 	heldRelays []protocol.RelayID
 	// progress, when not nil, is closed at the core's next progress.
 	progress chan struct{}
+
+	// datedServiceEnds has the end of each relay's last period that saveService, its only user, has dated.
+	datedServiceEnds map[protocol.RelayID]time.Time
 }
 
 // applyEvent calls event, which may use the core, and executes the resulting actions.

@@ -40,12 +40,18 @@ func (c Calls) DrawKeepAliveDelay() time.Duration {
 func (c Calls) getAttemptTimeout() time.Duration { return c.presenceInterval * 3 / 2 }
 
 // sendCopies does not wait for the responses. A copy outlives ctx, which the caller of KeepAlive may cancel on its return.
+// A node that restarts loses the keepalives of its current slot, so a failed copy is repeated until ctx ends or the next keepalive is near.
 func (c Calls) sendCopies(ctx context.Context) {
 	for _, node := range c.listStandbyNodes() {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.getAttemptTimeout())
+			copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.getAttemptTimeout())
 			defer cancel()
-			_ = c.sendKeepAlive(ctx, node) // The call with failover reports errors.
+			repeatUntil := time.Now().Add(c.presenceInterval - 2*c.presenceBackoff)
+			for c.sendKeepAlive(copyCtx, node) != nil && time.Now().Before(repeatUntil) { // The call with failover reports errors.
+				if retry.Sleep(ctx, retry.AddJitter(c.presenceBackoff)) != nil {
+					return
+				}
+			}
 		}()
 	}
 }

@@ -2,6 +2,8 @@ package daemoncalls
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,5 +44,37 @@ func TestStandbyNodeGetsDatedCopiesWhileTheNodeInUseIsPaused(t *testing.T) {
 		require.GreaterOrEqual(t, len(standby.sentAtUptimesMs), 3)
 		require.Zero(t, <-standby.sentAtUptimesMs)
 		require.InDelta(t, 5700, <-standby.sentAtUptimesMs, 50)
+	})
+}
+
+// failingNode fails the first failureCount requests.
+type failingNode struct {
+	apiv1connect.LedgerServiceClient
+	failureCount int64
+	requestCount atomic.Int64
+}
+
+func (n *failingNode) KeepAlive(context.Context, *apiv1.KeepAliveRequest) (*apiv1.KeepAliveResponse, error) {
+	if n.requestCount.Add(1) <= n.failureCount {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the node restarts"))
+	}
+	return new(apiv1.KeepAliveResponse), nil
+}
+
+func TestFailedCopyIsRepeatedWithinItsInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		running, restarting, stopped := new(failingNode), &failingNode{failureCount: 1}, &failingNode{failureCount: 1000}
+		calls := New(genesis.NewParameters(10*time.Minute),
+			func(context.Context, RetryLimits, func(context.Context, apiv1connect.LedgerServiceClient) error) error {
+				return nil
+			},
+			func() []apiv1connect.LedgerServiceClient {
+				return []apiv1connect.LedgerServiceClient{running, restarting, stopped}
+			})
+		require.NoError(t, calls.KeepAlive(t.Context()))
+		time.Sleep(calls.presenceInterval)
+		stoppedCount := stopped.requestCount.Load()
+		time.Sleep(time.Minute)
+		require.Equal(t, []int64{1, 2, stoppedCount}, []int64{running.requestCount.Load(), restarting.requestCount.Load(), stopped.requestCount.Load()})
 	})
 }

@@ -58,6 +58,8 @@ type Status struct {
 	SealClockOffset time.Duration
 	// HasMajorityClocks is true if a majority reported in this Step, so that SealClockOffset is current.
 	HasMajorityClocks bool
+	// SealClockSpread is then the width of the range of times that a majority's clocks support.
+	SealClockSpread time.Duration
 	// AwaitsClocks is true while the node consents to no seal because a large step of the time is in dispute.
 	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
@@ -169,6 +171,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	bounds, hasMajority := c.computeSealTimeBounds(input, now, running)
 	if c.status.HasMajorityClocks = hasMajority; hasMajority {
 		c.status.SealClockOffset = input.WallClock.Sub(bounds.estimateSealTime(input.View.Time, c.driver.GetMaxClockLead()))
+		c.status.SealClockSpread = bounds.latest.Sub(bounds.earliest)
 	}
 	c.driver.SetClocks(machine.Clocks{
 		MajorityClock: bounds.earliest, MinSealTime: bounds.extrapolated, AreReportsStale: !hasMajority, IsDisputed: c.status.AwaitsClocks,

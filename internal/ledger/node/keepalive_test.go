@@ -222,3 +222,18 @@ func TestWrongClockOfANodeWithoutAMajorityMovesNoSighting(t *testing.T) {
 		})
 	}
 }
+
+// A node that answered first and reported at the slot's end would lose the keepalive in a restart.
+func TestKeepaliveAfterAMissedSightingIsReportedBeforeItsAnswer(t *testing.T) {
+	t.Parallel()
+	const slotLength = 2 * time.Second
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 1, EpochLength: 60 * slotLength})
+	cluster.Launch()
+	relayClient := cluster.NewClient(cluster.AddRelay("127.0.0.1:1", 1000).NodeKey)
+	require.NoError(t, relayClient.KeepAlive(cluster.NewContext()))
+	first := listSightings(t, cluster)
+	dueAt := time.UnixMilli(first[len(first)-1].Sightings.TimeMs).Add(slotLength * 26 / 10)
+	cluster.WaitUntil("the next slot's sighting is missed", func() bool { return time.Now().After(dueAt) })
+	require.NoError(t, relayClient.KeepAlive(cluster.NewContext()))
+	require.Greater(t, len(listSightings(t, cluster)), len(first))
+}

@@ -31,8 +31,8 @@ type slotReport struct {
 	waiters []chan<- error
 }
 
-// slotFinder returns the bounds of the slot that contains at, a reading of the monotonic clock. isKnown is false until the node
-// has first had a majority's clocks.
+// slotFinder returns the bounds of the slot that contains at, a reading of the monotonic clock. isKnown is false while the node
+// cannot date that reading yet.
 type slotFinder func(at time.Time) (startMs, endMs int64, isKnown bool)
 
 // presenceCollector turns keepalives into one report for each slot, and repeats that until the ledger has taken it.
@@ -80,7 +80,7 @@ func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isO
 	startMs, endMs, isKnown := p.findSlot(time.Now())
 	if !isKnown {
 		if p.recordUndated(id); isOverdue {
-			return errors.New("the node has not received the clocks of a majority yet")
+			return errors.New("the node has neither the agreeing clocks of a majority nor a new seal yet")
 		}
 		return nil
 	}
@@ -115,17 +115,25 @@ func (p *presenceCollector) recordUndated(id protocol.RelayID) {
 	p.undated[id] = append(times, now)
 }
 
-// assignSlotsLocked moves the undated keepalives into reports. It requires that their slots are known.
+// assignSlotsLocked moves the undated keepalives whose slots are known into reports.
 func (p *presenceCollector) assignSlotsLocked() {
 	oldest := time.Now().Add(-maxPendingSlots * p.interval) // Each earlier slot would cost an eviction for every relay.
 	for id, times := range p.undated {
-		for _, at := range times {
-			if startMs, endMs, _ := p.findSlot(at); !at.Before(oldest) {
+		// An arrival can be dated no sooner than a later one.
+		for len(times) > 0 {
+			at := times[len(times)-1]
+			startMs, endMs, isKnown := p.findSlot(at)
+			if !isKnown {
+				break
+			}
+			if times = times[:len(times)-1]; !at.Before(oldest) {
 				p.ensureReportLocked(startMs, endMs).relayIDs[id] = struct{}{}
 			}
 		}
+		if p.undated[id] = times; len(times) == 0 {
+			delete(p.undated, id)
+		}
 	}
-	clear(p.undated)
 }
 
 func (p *presenceCollector) ensureReportLocked(startMs, endMs int64) *slotReport {
@@ -165,19 +173,31 @@ func (p *presenceCollector) run(ctx context.Context) {
 		} else if startMs != currentMs {
 			currentMs, earlyCount = startMs, 0
 		}
-		var err error
 		// The ledger takes a limited number for each slot. The last one, and one with a straggler, must fit.
-		for _, report := range p.takeDueReports(currentMs, earlyCount < evidence.MaxReportsPerSlot-2) {
-			if err == nil { // The later ones would fail too.
-				err = p.submit(ctx, report)
-			}
-			if report.notifyWaiters(err); err != nil {
-				p.restoreReport(report)
-			} else if report.startMs == currentMs {
+		reports := p.takeDueReports(currentMs, earlyCount < evidence.MaxReportsPerSlot-2)
+		for index, err := range p.submitReports(ctx, reports) {
+			if err != nil {
+				p.restoreReport(reports[index])
+			} else if reports[index].startMs == currentMs {
 				earlyCount++
 			}
 		}
 	}
+}
+
+// submitReports returns the result of each. They are concurrent, or after an outage the current slot, which alone ends an
+// absence, would wait for a commit of each earlier one.
+func (p *presenceCollector) submitReports(ctx context.Context, reports []*slotReport) []error {
+	results := make([]error, len(reports))
+	var group sync.WaitGroup
+	for index, report := range reports {
+		group.Go(func() {
+			results[index] = p.submit(ctx, report)
+			report.notifyWaiters(results[index])
+		})
+	}
+	group.Wait()
+	return results
 }
 
 // takeDueReports returns those of every slot but the one that starts at currentMs, and that one if it has waiters and

@@ -55,11 +55,38 @@ func TestReportsKeepTheirSlotsUntilTheLedgerTakesThem(t *testing.T) {
 		hasQuorum.Store(true)
 		time.Sleep(collector.interval)
 		require.Len(t, reported, maxPendingSlots)
-		for id := protocol.RelayID(5); len(reported) > 0; id++ {
+		relayIDs := map[int64]map[protocol.RelayID]struct{}{}
+		for len(reported) > 0 {
 			report := <-reported
-			require.Equal(t, map[protocol.RelayID]struct{}{id: {}}, report.relayIDs)
-			require.Equal(t, start.Add(time.Duration(id)*collector.interval).UnixMilli(), report.startMs)
+			relayIDs[report.startMs] = report.relayIDs
 		}
+		for id := protocol.RelayID(5); id < maxPendingSlots+5; id++ {
+			require.Equal(t, map[protocol.RelayID]struct{}{id: {}}, relayIDs[start.Add(time.Duration(id)*collector.interval).UnixMilli()])
+		}
+	})
+}
+
+// The time is virtual. A commit takes half a slot.
+func TestBacklogDelaysNoReportOfTheCurrentSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitDuration = 12 * time.Minute
+		var hasQuorum atomic.Bool
+		collector := runCollector(t, func(context.Context, *slotReport) error {
+			if !hasQuorum.Load() {
+				return context.DeadlineExceeded
+			}
+			time.Sleep(commitDuration)
+			return nil
+		})
+		for range 10 {
+			require.NoError(t, collector.record(t.Context(), 1, false))
+			time.Sleep(collector.interval)
+		}
+		time.Sleep(maxReportDelay / 2)
+		hasQuorum.Store(true)
+		start := time.Now()
+		require.NoError(t, collector.record(t.Context(), 1, true))
+		require.LessOrEqual(t, time.Since(start), commitDuration+maxReportDelay)
 	})
 }
 

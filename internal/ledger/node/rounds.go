@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/member"
@@ -44,7 +46,14 @@ type roundRunner struct {
 	repairs chan peerRepair
 	status  atomic.Pointer[member.Status]
 	// sealTimeAtStart is the time of the next seal as of the last step with a majority's clocks, less the uptime then; 0 before the first.
-	sealTimeAtStart              atomic.Int64
+	sealTimeAtStart atomic.Int64
+	// firstMajorityRound was the sealed round at that first step, and firstMajorityAt the uptime.
+	firstMajorityRound atomic.Uint64
+	firstMajorityAt    time.Duration
+	// isSealTimeSettled becomes true once no further member's clock is expected to correct sealTimeAtStart.
+	isSealTimeSettled atomic.Bool
+	parameters        *apiv1.Parameters
+
 	clockWarning, disputeWarning rate.Sometimes
 }
 
@@ -55,6 +64,7 @@ func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger)
 			MaxRulesVersion: state.MaxRulesVersion, TrustsClock: config.TrustsClock, GetRootHash: ledger.GetHistory().GetRootHash,
 		}),
 		ledger:         ledger,
+		parameters:     config.Genesis.Parameters,
 		now:            config.Now,
 		startTime:      time.Now(),
 		logger:         config.Logger,
@@ -122,6 +132,19 @@ func (r *roundRunner) receiveReport(report peerReport) {
 	}
 }
 
+// recordSealTime follows a step with a majority's clocks. If those disagree, either may be wrong, so the estimate waits for another
+// member's. It waits for an epoch, after which the ledger still accepts evidence for the outage.
+func (r *roundRunner) recordSealTime(input member.Input, status member.Status) {
+	if r.sealTimeAtStart.Load() == 0 {
+		r.firstMajorityAt = input.Uptime
+		r.firstMajorityRound.Store(uint64(input.View.SealedRound))
+	}
+	r.sealTimeAtStart.Store(int64(input.WallClock.Add(-status.SealClockOffset - input.Uptime)))
+	if status.SealClockSpread <= genesis.GetPresenceInterval(r.parameters)/2 || input.Uptime-r.firstMajorityAt >= protocol.GetEpochLength(r.parameters) {
+		r.isSealTimeSettled.Store(true)
+	}
+}
+
 func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool) (timeout time.Duration, err error) {
 	input := member.Input{
 		View: current.view, TotalStake: protocol.Amount(current.status.TotalStake), IsLeader: isLeader, VoterIDs: log.ListVoters(),
@@ -135,7 +158,7 @@ func (r *roundRunner) step(log *replica.Replica, current *summary, isLeader bool
 	actions, err := r.core.Step(input)
 	status := r.core.GetStatus()
 	if status.HasMajorityClocks {
-		r.sealTimeAtStart.Store(int64(input.WallClock.Add(-status.SealClockOffset - input.Uptime)))
+		r.recordSealTime(input, status)
 	}
 	if previous := r.status.Swap(&status); previous.Equivocation == nil && status.Equivocation != nil {
 		r.logger.Error("members have signed different histories; `streamjury verify --follow` saves the proof", "round", status.Equivocation.Round)

@@ -29,9 +29,10 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 	response := &apiv1.KeepAliveResponse{UptimeMs: time.Since(s.rounds.startTime).Milliseconds()}
 	var relay *apiv1.Relay
 	var isOverdue bool
+	now, isTimeKnown := s.estimateLedgerTime(time.Now())
 	s.ledger.read(func(ledger *state.State) {
 		relayID := ledger.GetRelayIDByNodeKey(nodeKey)
-		relay, isOverdue = ledger.GetRelay(relayID), ledger.IsPresenceOverdue(relayID)
+		relay, isOverdue = ledger.GetRelay(relayID), ledger.IsPresenceOverdue(relayID) || isTimeKnown && ledger.IsSightingMissed(relayID, now)
 	})
 	if relay == nil { // The relay may have joined through another node a moment ago.
 		request := &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_NodeKey{NodeKey: nodeKey.Bytes()}}
@@ -55,16 +56,25 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 	return response, nil
 }
 
-// findSlot continues the clocks that date a seal, and the last seal, with the monotonic clock. After a step of the wall clocks
+// estimateLedgerTime continues the clocks that date a seal, and the last seal, with the monotonic clock. After a step of the wall clocks
 // a keepalive would otherwise pay for a time in which its relay may be down. So would one dated by this node's clock alone.
-func (s *service) findSlot(at time.Time) (startMs, endMs int64, isKnown bool) {
-	current, atStart := s.ledger.summary.Load(), protocol.Timestamp(s.rounds.sealTimeAtStart.Load())
-	if atStart == 0 {
-		return 0, 0, false
+// A seal may lead the clocks, so it dates nothing that precedes it.
+func (s *service) estimateLedgerTime(at time.Time) (ledgerTime protocol.Timestamp, isKnown bool) {
+	isSettled, current := s.rounds.isSealTimeSettled.Load(), s.ledger.summary.Load()
+	atStart := protocol.Timestamp(s.rounds.sealTimeAtStart.Load())
+	if ledgerTime = atStart.Add(at.Sub(s.rounds.startTime)); atStart == 0 || at.Before(current.sealAppliedAt) {
+		return ledgerTime, isSettled
 	}
-	ledgerTime := max(atStart.Add(at.Sub(s.rounds.startTime)), current.view.Time.Add(at.Sub(current.sealAppliedAt)))
-	startMs, endMs = timeset.NewSlots(s.config.Genesis.Parameters, current.status.GetLaunchTimeMs()).Find(int64(ledgerTime))
-	return startMs, endMs, true
+	hasNewSeal := uint64(current.view.SealedRound) > s.rounds.firstMajorityRound.Load()
+	return max(ledgerTime, current.view.Time.Add(at.Sub(current.sealAppliedAt))), isSettled || hasNewSeal
+}
+
+func (s *service) findSlot(at time.Time) (startMs, endMs int64, isKnown bool) {
+	ledgerTime, isKnown := s.estimateLedgerTime(at)
+	if isKnown {
+		startMs, endMs = timeset.NewSlots(s.config.Genesis.Parameters, s.ledger.summary.Load().status.GetLaunchTimeMs()).Find(int64(ledgerTime))
+	}
+	return startMs, endMs, isKnown
 }
 
 // submitPresence returns nil also for a report that the ledger will never take.

@@ -16,7 +16,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // idleListener accepts no connection. Unlike a socket, it lets synctest advance the time.
@@ -41,7 +40,8 @@ func (l *idleListener) Addr() net.Addr { return new(net.TCPAddr) }
 
 // checkUndatedKeepaliveSlot starts node 1 of 3 and records a keepalive. The node then receives the clock of member 2, and after
 // the collector's tick the correct clock of member 3. It returns an error if the reported slot does not contain the arrival.
-func checkUndatedKeepaliveSlot(t *testing.T, ownOffset, peerOffset time.Duration) (violation error) {
+// Unless sealLead is 0, a seal that far ahead of the correct time precedes the collector's tick.
+func checkUndatedKeepaliveSlot(t *testing.T, ownOffset, peerOffset, sealLead time.Duration) (violation error) {
 	startedAt := time.Now()
 	getCorrectTime := func() protocol.Timestamp { return machinetest.StartTime.Add(time.Minute + time.Since(startedAt)) }
 	config := Config{
@@ -71,18 +71,24 @@ func checkUndatedKeepaliveSlot(t *testing.T, ownOffset, peerOffset time.Duration
 		}
 		go api.presence.run(t.Context())
 
+		applySeal := func(lead time.Duration) {
+			sealed := *api.ledger.summary.Load()
+			sealed.view.SealedRound, sealed.view.Time, sealed.sealAppliedAt = sealed.view.SealedRound+1, getCorrectTime().Add(lead), time.Now()
+			api.ledger.summary.Store(&sealed)
+		}
+
 		time.Sleep(api.presence.interval / 2)
 		arrivalMs := int64(getCorrectTime())
 		require.NoError(t, api.presence.record(t.Context(), 1, false))
 		time.Sleep(3 * api.presence.interval)
-		receiveClock(2, peerOffset)
+		if receiveClock(2, peerOffset); sealLead != 0 {
+			applySeal(sealLead)
+		}
 		time.Sleep(2 * maxReportDelay)
 		receiveClock(3, 0)
 		require.Equal(t, ownOffset, api.rounds.status.Load().SealClockOffset, "two correct clocks must correct the estimate")
 
-		sealed := *api.ledger.summary.Load()
-		sealed.view.SealedRound, sealed.view.Time, sealed.sealAppliedAt = 1, getCorrectTime(), time.Now()
-		api.ledger.summary.Store(&sealed)
+		applySeal(sealLead)
 		time.Sleep(2 * maxReportDelay)
 		require.Len(t, reports, 1)
 		if report := <-reports; report.endMs <= arrivalMs {
@@ -96,7 +102,7 @@ func checkUndatedKeepaliveSlot(t *testing.T, ownOffset, peerOffset time.Duration
 }
 
 func TestFirstMajorityWithCorrectClocksMovesNoSighting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkUndatedKeepaliveSlot(t, 0, 0)) })
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkUndatedKeepaliveSlot(t, 0, 0, 0)) })
 }
 
 func TestSlowClockInTheFirstMajorityMovesNoSighting(t *testing.T) {
@@ -105,9 +111,15 @@ func TestSlowClockInTheFirstMajorityMovesNoSighting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				violation := checkUndatedKeepaliveSlot(t, test.ownOffset, test.peerOffset)
-				expectedfailure.Require(t, "slow-majority-dates-sightings-early", violation, "before the keepalive arrived")
+				require.NoError(t, checkUndatedKeepaliveSlot(t, test.ownOffset, test.peerOffset, 0))
 			})
 		})
 	}
+}
+
+// A leader whose clock is ahead seals up to two rounds and 2 s ahead of the majority's clocks.
+func TestSealOfAFastLeaderMovesNoEarlierSighting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, checkUndatedKeepaliveSlot(t, 5*time.Second, 0, 2500*time.Millisecond))
+	})
 }

@@ -38,3 +38,11 @@ func TestAutomaticMaintenanceTakesATenthAndYieldsToTheOperator(t *testing.T) {
 	require.Zero(t, submit(4, true, true))
 	require.NoError(t, network.CheckInvariants())
 }
+
+func TestAbsentRelaysDoNotRaiseTheLimitOfAutomaticMaintenance(t *testing.T) {
+	requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).JoinRelays(10, 1000) // These never run.
+		network.MustSubmit(statetest.DeriveNodeKey(1), &apiv1.SetMaintenance{RelayId: 1, Enabled: true, IsAutomatic: true})
+		return network.Submit(statetest.DeriveNodeKey(2), &apiv1.SetMaintenance{RelayId: 2, Enabled: true, IsAutomatic: true}).RejectionCode == transaction.LimitExceeded
+	})
+}

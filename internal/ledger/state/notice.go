@@ -45,7 +45,11 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 }
 
 func (s *State) checkAutomaticMaintenance(r *relay, isEnabled bool) error {
-	switch limit := s.totals.activeRelayCount / automaticMaintenanceDivisor; {
+	activeCount := s.totals.activeRelayCount
+	if s.rules.version >= 5 { // An absent relay can take no position over.
+		activeCount = uint32(len(s.pool))
+	}
+	switch limit := activeCount / automaticMaintenanceDivisor; {
 	case !isEnabled && !r.Record.InAutomaticMaintenance:
 		return transaction.Reject(transaction.WrongState, "relay %d is not in an automatic maintenance", r.Record.Id)
 	case isEnabled && r.Record.Status != statusActive:

@@ -6,6 +6,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state/pay/evidence"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -22,6 +23,13 @@ func (s *State) NewSightings(timeMs int64, relayIDs []protocol.RelayID) *apiv1.S
 		}
 	}
 	return evidence.NewSightings(timeMs, heard)
+}
+
+// IsSightingMissed reports whether the relay lacks the sighting of the slot before that of now, half a slot after it was due. A
+// report that waits for the end of its slot could then be lost too, and with it the relay's pay.
+func (s *State) IsSightingMissed(relayID protocol.RelayID, now protocol.Timestamp) bool {
+	r := lookUp(s.relays, relayID)
+	return s.rules.version >= SightingsRulesVersion && r != nil && r.IsTracked() && int64(now) > timeset.Set(r.CoveredTime).GetEnd()+s.getPresenceIntervalMs()/2
 }
 
 // RecordSightings applies a member's report, whose signature the caller has checked. After an error nothing has changed.

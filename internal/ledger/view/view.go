@@ -202,7 +202,7 @@ func (v *View) IsConnected() bool {
 // that has become unavailable must not go on.
 func (v *View) sendKeepAlive(ctx context.Context, interval time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*interval)
-	defer cancel()
+	context.AfterFunc(ctx, cancel) // Failed copies are repeated after the call has returned.
 	return v.config.Client.KeepAlive(ctx)
 }
 

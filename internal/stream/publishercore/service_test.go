@@ -1,15 +1,12 @@
 package publishercore
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestPongExtendsOnlyTheServiceOfAnAttachedRelay(t *testing.T) {
@@ -83,20 +80,4 @@ func TestServiceOfARelayThatLeftIsTakenOnce(t *testing.T) {
 	p.SetRoute(w.now, route)
 	require.Len(t, p.TakeService(), relayCount)
 	require.Len(t, p.TakeService(), relayCount-1)
-}
-
-// The driver dates every period that it takes by the network time of that moment.
-func TestServiceOfADisconnectedRelayIsTakenOnce(t *testing.T) {
-	w := newWorld(t)
-	p := w.startPublisher()
-	p.publishConfirmed("a")
-	p.disconnectRelays(0)
-	isOfDisconnectedRelay := func(period ServicePeriod) bool { return period.Relay == getRelayID(0) }
-	require.True(t, slices.ContainsFunc(p.TakeService(), isOfDisconnectedRelay))
-	w.advanceTime(time.Second)
-	var violation error
-	if slices.ContainsFunc(p.TakeService(), isOfDisconnectedRelay) {
-		violation = errors.New("the ended period is taken again")
-	}
-	expectedfailure.Require(t, "ended-service-is-dated-again", violation, "taken again")
 }

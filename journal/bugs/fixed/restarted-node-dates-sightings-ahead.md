@@ -16,7 +16,7 @@ keepalives, at most 360 for a relay, and then assigns their slots. No rule chang
 
 **Rejected.** Recording no keepalive until then is shorter. But a node that restarts in an outage does record the keepalives of the relays in its snapshot, and those relays would lose that pay.
 
-**Not fixed.** A [slow clock in the first majority](../slow-majority-dates-sightings-early.md) dates the keepalives too early.
+**Fixed later.** A [slow clock in the first majority](slow-majority-dates-sightings-early.md) dated the keepalives too early.
 
 **Tests.** `TestNodeThatStartsWithItsClockAheadMovesNoSighting` and both cases of `TestWrongClockOfANodeWithoutAMajorityMovesNoSighting` in internal/ledger/node fail without the fix.
 `TestUndatedKeepalivesAreReportedForTheSlotsOfTheirArrival` shows that no slot is lost or added.

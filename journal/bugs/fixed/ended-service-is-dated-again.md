@@ -1,8 +1,6 @@
 # A publisher dates a stopped relay's last service again while the ledger's time runs ahead
 
-Status: open
-
-Known issue (Ledger and access): While a majority of the ledger's clocks is ahead, a relay that stops just before a ledger outage can be paid for a little of it: one slot in the run that found it.
+Status: fixed
 
 **Found by** the history checker's `served_time`, with seed 920304 at a050a4fd.
 
@@ -11,6 +9,11 @@ Known issue (Ledger and access): While a majority of the ledger's clocks is ahea
 **Cause.** `TakeService` returns each relay's latest period at every tick, also after it has ended. `saveService` dates it by the network time of that tick, and keeps the union.
 Around steps of its nodes' clocks the ledger's time ran a tenth fast, and was 0.55 s ahead at 75.5 s. The error can grow at that rate until the relay leaves the route.
 
-**Proposed fix.** Return only the part of a period that has not been taken. That changes no rule, but a date from a wrong clock would then never be followed by the right one.
+**Fix.** The publisher remembers the end of each relay's last dated period, and skips a period that has not grown. No rule changes.
 
-**Test.** `TestServiceOfADisconnectedRelayIsTakenOnce` in internal/stream/publishercore shows the repetition, and not the pay.
+**Cost.** A date from a wrong clock is no longer followed by the right one. So the publisher [dates nothing until its time is confirmed](uncorroborated-clock-misdates-service.md).
+
+**Wrong guesses.** Returning only the part that has not been taken would leave a hole at each forward correction of the clock (reasoned). Skipping unchanged periods in the core worked, but
+five tests of the driver observe the service through `TakeService`, and raced with the ticks.
+
+**Test.** `TestEndedServiceIsDatedOnce` in publisher. It replaces the core's expected failure, which showed the repetition but not the dating.
