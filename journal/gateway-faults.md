@@ -47,6 +47,7 @@ The gateway evicts at the documented 32 MiB instead, and doubles the server's ow
 | `BenchmarkWatchlist -rate 105000` | 83 to 121 | 103,927; 103,702; 103,455, in 222 to 227 MiB | 99,395; 103,699; 103,486, in 229 to 239 MiB |
 | The same, before the last four fixes | 140 to 297 | 68,434; 95,878; 91,241 | 90,219; 97,387; 103,906 |
 | With `-rate 30000 -streams 500 -nats-input`; two runs | 86 to 188 | 29,871; 29,938 | 29,935; 29,937 |
+| With `-rate 105000 -nats-input`; one run | 116 to 125 | 103,803 | 103,528 |
 | A source's backlog of 300,000 messages of 150 bytes for one stream, with the start | 85 to 119 | 72,762; 66,838; 65,158 | 66,278; 48,998; 73,738 |
 
 The rate includes the wait for the last message. With `-rate 105000 -nats-input` neither version delivered every message at a load average above 160. The added latency, and the rate of a
