@@ -131,6 +131,8 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 	hasSettlement := slices.ContainsFunc(applied.Events, func(event *apiv1.Event) bool { return event.GetEpochSettled() != nil })
 	if hasSettlement {
 		m.checkBudget(applied.Events)
+	} else {
+		m.accounts.budget.subtractRefunds(applied.Events)
 	}
 	for _, event := range applied.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {

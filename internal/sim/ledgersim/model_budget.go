@@ -13,6 +13,17 @@ type budgetModel struct {
 	spent uint64
 }
 
+// subtractRefunds takes the events of an entry without a settlement, such as the closure of a stream that owes nothing.
+func (b *budgetModel) subtractRefunds(events []*apiv1.Event) {
+	for _, event := range events {
+		for _, movement := range event.GetMoneyMoved().GetMovements() {
+			if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_REFUND {
+				b.spent -= min(b.spent, movement.Amount)
+			}
+		}
+	}
+}
+
 // checkFunding takes an accepted transaction. From rules 5 on the money that it moves into deposits counts toward the budget.
 func (m *model) checkFunding(body *apiv1.TransactionBody) {
 	b, ledger, amount := &m.accounts.budget, m.reference.GetState(), body.GetTopUpStream().GetAmount()
