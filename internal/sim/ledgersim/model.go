@@ -127,6 +127,10 @@ func (m *model) checkApplied(entry machine.Entry, applied machine.Applied) {
 	} else if applied.Ignored == nil {
 		m.checkBeaconEntry(entry.Message)
 	}
+	// Only an offline restore starts a lineage. Every node loads the result as a snapshot, after which a watch sends everything.
+	if entry.Message.GetStartLineage() != nil && applied.Ignored == nil {
+		m.watch = newWatchModel()
+	}
 	m.checkWatchedRecords(applied.Changes, applied.Events)
 	hasSettlement := slices.ContainsFunc(applied.Events, func(event *apiv1.Event) bool { return event.GetEpochSettled() != nil })
 	if hasSettlement {
