@@ -43,7 +43,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 |---|---|---|---|
 | The probes of `withholding` start at two fixed phases | 60948cb5 | **Restored.** "Downtime is excused only if it is unpaid", and [an epoch's end hides some](bugs/epoch-end-shortens-claimed-outage.md) | The model claims 1.68 s for 4 s. Three networks, with six partitions at the avoided phases, passed narrowly |
 | `withholding` counts a deduction from a joined epoch | 96594fb9 | Upheld: the relay lost that pay, after the outage began | Its planted violation |
-| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | **Restored.** Free units must suffice for honest use, and it hid that [such a key could not report an outage](bugs/fixed/replaced-key-cannot-report-partition.md). That is fixed, so nothing fails | The probe `confirmations`, with 24 replaced keys |
+| `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | **Restored.** Free units must suffice for honest use, and it hid that [such a key could not report an outage](bugs/fixed/replaced-key-cannot-report-partition.md). That is fixed, so nothing fails | The probe `confirmations`, with 24 replaced keys, and a network of episodes, with 5 |
 | `gaps` permits a possible gap at a start without the ledger | d4e68926, 0e8944a1 | Kept to bound an **[open bug](bugs/start-without-ledger-gives-gap.md),** which now has an expected failure | The publisher's model |
 | `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". **Too lenient, and not tightened:** it also permits one at every later start, where the guide ends that with a restart on the same directory | Read |
 | A publisher that started in an outage may fail after a restore | eb91d3cf, b3efb5e2, 2b11e965 | Upheld: it confirmed nothing, and says so. P9 covers only what it "saw confirmed" | Its planted violation |
