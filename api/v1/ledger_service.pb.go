@@ -153,62 +153,6 @@ func (StreamSort) EnumDescriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{1}
 }
 
-type ReductionCause int32
-
-const (
-	ReductionCause_REDUCTION_CAUSE_UNSPECIFIED ReductionCause = 0
-	ReductionCause_REDUCTION_CAUSE_CLOSED      ReductionCause = 1
-	ReductionCause_REDUCTION_CAUSE_UNDERFUNDED ReductionCause = 2
-	// The sponsor lowered the pay, or divided it among more positions.
-	ReductionCause_REDUCTION_CAUSE_LOWER_PAY     ReductionCause = 3
-	ReductionCause_REDUCTION_CAUSE_POSITION_LOST ReductionCause = 4
-)
-
-// Enum value maps for ReductionCause.
-var (
-	ReductionCause_name = map[int32]string{
-		0: "REDUCTION_CAUSE_UNSPECIFIED",
-		1: "REDUCTION_CAUSE_CLOSED",
-		2: "REDUCTION_CAUSE_UNDERFUNDED",
-		3: "REDUCTION_CAUSE_LOWER_PAY",
-		4: "REDUCTION_CAUSE_POSITION_LOST",
-	}
-	ReductionCause_value = map[string]int32{
-		"REDUCTION_CAUSE_UNSPECIFIED":   0,
-		"REDUCTION_CAUSE_CLOSED":        1,
-		"REDUCTION_CAUSE_UNDERFUNDED":   2,
-		"REDUCTION_CAUSE_LOWER_PAY":     3,
-		"REDUCTION_CAUSE_POSITION_LOST": 4,
-	}
-)
-
-func (x ReductionCause) Enum() *ReductionCause {
-	p := new(ReductionCause)
-	*p = x
-	return p
-}
-
-func (x ReductionCause) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReductionCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_ledger_service_proto_enumTypes[2].Descriptor()
-}
-
-func (ReductionCause) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_ledger_service_proto_enumTypes[2]
-}
-
-func (x ReductionCause) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReductionCause.Descriptor instead.
-func (ReductionCause) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{2}
-}
-
 type SubmitRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -2942,8 +2886,11 @@ type Earning struct {
 	Abridged bool `protobuf:"varint,17,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// Parallel to stream_ids, with include_stream_names.
 	StreamNames []string `protobuf:"bytes,110,rep,name=stream_names,json=streamNames,proto3" json:"stream_names,omitempty"`
-	// Filled on request: the streams whose pay fell most since the previous epoch, beyond what unpaid time explains.
-	Reductions    []*PayReduction `protobuf:"bytes,111,rep,name=reductions,proto3" json:"reductions,omitempty"`
+	// Filled on request: those stream_changes that cost the most since the previous epoch, and then the sum of all other streams.
+	// Before the activation of rules 5 a node infers them from the amounts.
+	Reductions []*PayReduction `protobuf:"bytes,111,rep,name=reductions,proto3" json:"reductions,omitempty"`
+	// With include_streams: the StreamChanges of the settlement that name the relay, without amounts.
+	StreamChanges []*PayReduction `protobuf:"bytes,140,rep,name=stream_changes,json=streamChanges,proto3" json:"stream_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3118,8 +3065,15 @@ func (x *Earning) GetReductions() []*PayReduction {
 	return nil
 }
 
+func (x *Earning) GetStreamChanges() []*PayReduction {
+	if x != nil {
+		return x.StreamChanges
+	}
+	return nil
+}
+
 // PayReduction is why a stream paid a relay less than in the previous epoch. A stream_id of 0 sums stream_count
-// further streams, and has no cause.
+// further streams, and has no cause other than BACK_PAY.
 type PayReduction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -4960,7 +4914,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\x12\x1b\n" +
 	"\trelay_ids\x18d \x03(\rR\brelayIds\x12-\n" +
 	"\x12include_reductions\x18n \x01(\bR\x11includeReductions\x120\n" +
-	"\x14include_stream_names\x18o \x01(\bR\x12includeStreamNames\"\xc9\x06\n" +
+	"\x14include_stream_names\x18o \x01(\bR\x12includeStreamNames\"\x8e\a\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
@@ -4989,7 +4943,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\fstream_names\x18n \x03(\tR\vstreamNames\x12;\n" +
 	"\n" +
 	"reductions\x18o \x03(\v2\x1b.streamjury.v1.PayReductionR\n" +
-	"reductions\"\xbc\x01\n" +
+	"reductions\x12C\n" +
+	"\x0estream_changes\x18\x8c\x01 \x03(\v2\x1b.streamjury.v1.PayReductionR\rstreamChanges\"\xbc\x01\n" +
 	"\fPayReduction\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1f\n" +
 	"\vstream_name\x18\x02 \x01(\tR\n" +
@@ -5125,13 +5080,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b*\xb0\x01\n" +
-	"\x0eReductionCause\x12\x1f\n" +
-	"\x1bREDUCTION_CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
-	"\x16REDUCTION_CAUSE_CLOSED\x10\x01\x12\x1f\n" +
-	"\x1bREDUCTION_CAUSE_UNDERFUNDED\x10\x02\x12\x1d\n" +
-	"\x19REDUCTION_CAUSE_LOWER_PAY\x10\x03\x12!\n" +
-	"\x1dREDUCTION_CAUSE_POSITION_LOST\x10\x042\xb1\x1a\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xb1\x1a\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -5194,99 +5143,99 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_ledger_service_proto_rawDescData
 }
 
-var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
-	(ReductionCause)(0),                // 2: streamjury.v1.ReductionCause
-	(*SubmitRequest)(nil),              // 3: streamjury.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 4: streamjury.v1.SubmitResponse
-	(*Acknowledgement)(nil),            // 5: streamjury.v1.Acknowledgement
-	(*GetNodeStatusRequest)(nil),       // 6: streamjury.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                 // 7: streamjury.v1.NodeStatus
-	(*MemberFault)(nil),                // 8: streamjury.v1.MemberFault
-	(*GetGenesisRequest)(nil),          // 9: streamjury.v1.GetGenesisRequest
-	(*GetNetworkRequest)(nil),          // 10: streamjury.v1.GetNetworkRequest
-	(*Network)(nil),                    // 11: streamjury.v1.Network
-	(*GetNetworkStandingRequest)(nil),  // 12: streamjury.v1.GetNetworkStandingRequest
-	(*QuoteStreamsRequest)(nil),        // 13: streamjury.v1.QuoteStreamsRequest
-	(*StreamQuote)(nil),                // 14: streamjury.v1.StreamQuote
-	(*GetAccountRequest)(nil),          // 15: streamjury.v1.GetAccountRequest
-	(*GetSponsorRequest)(nil),          // 16: streamjury.v1.GetSponsorRequest
-	(*GetKeyEscrowRequest)(nil),        // 17: streamjury.v1.GetKeyEscrowRequest
-	(*Page)(nil),                       // 18: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 19: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 20: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 21: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 22: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 23: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 24: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 25: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 26: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 27: streamjury.v1.GetAuditTargetRequest
-	(*ListQuotasRequest)(nil),          // 28: streamjury.v1.ListQuotasRequest
-	(*ListQuotasResponse)(nil),         // 29: streamjury.v1.ListQuotasResponse
-	(*Quota)(nil),                      // 30: streamjury.v1.Quota
-	(*GetAuditAllowanceRequest)(nil),   // 31: streamjury.v1.GetAuditAllowanceRequest
-	(*GetCaseRequest)(nil),             // 32: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 33: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 34: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 35: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 36: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 37: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 38: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 39: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 40: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 41: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 42: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 43: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 44: streamjury.v1.Earning
-	(*PayReduction)(nil),               // 45: streamjury.v1.PayReduction
-	(*ListEarningsResponse)(nil),       // 46: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 47: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 48: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 49: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 50: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 51: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 52: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 53: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 54: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 55: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 56: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 57: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 58: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 59: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 60: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 61: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 62: streamjury.v1.WatchRequest
-	(*InterruptedUpdate)(nil),          // 63: streamjury.v1.InterruptedUpdate
-	(*WatchUpdate)(nil),                // 64: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 65: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 66: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 67: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 68: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 69: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 70: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 71: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 72: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 73: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 74: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 75: streamjury.v1.LedgerMember
-	(*Attestation)(nil),                // 76: streamjury.v1.Attestation
-	(*Equivocation)(nil),               // 77: streamjury.v1.Equivocation
-	(*Parameters)(nil),                 // 78: streamjury.v1.Parameters
-	(*ChangeLedgerMembers)(nil),        // 79: streamjury.v1.ChangeLedgerMembers
-	(*Sponsor)(nil),                    // 80: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 81: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 82: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 83: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 84: streamjury.v1.Stream
-	(Verdict)(0),                       // 85: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 86: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 87: streamjury.v1.Case
-	(*Payment)(nil),                    // 88: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 89: streamjury.v1.PayDeduction
+	(*SubmitRequest)(nil),              // 2: streamjury.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 3: streamjury.v1.SubmitResponse
+	(*Acknowledgement)(nil),            // 4: streamjury.v1.Acknowledgement
+	(*GetNodeStatusRequest)(nil),       // 5: streamjury.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                 // 6: streamjury.v1.NodeStatus
+	(*MemberFault)(nil),                // 7: streamjury.v1.MemberFault
+	(*GetGenesisRequest)(nil),          // 8: streamjury.v1.GetGenesisRequest
+	(*GetNetworkRequest)(nil),          // 9: streamjury.v1.GetNetworkRequest
+	(*Network)(nil),                    // 10: streamjury.v1.Network
+	(*GetNetworkStandingRequest)(nil),  // 11: streamjury.v1.GetNetworkStandingRequest
+	(*QuoteStreamsRequest)(nil),        // 12: streamjury.v1.QuoteStreamsRequest
+	(*StreamQuote)(nil),                // 13: streamjury.v1.StreamQuote
+	(*GetAccountRequest)(nil),          // 14: streamjury.v1.GetAccountRequest
+	(*GetSponsorRequest)(nil),          // 15: streamjury.v1.GetSponsorRequest
+	(*GetKeyEscrowRequest)(nil),        // 16: streamjury.v1.GetKeyEscrowRequest
+	(*Page)(nil),                       // 17: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 18: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 19: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 20: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 21: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 22: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 23: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 24: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 25: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 26: streamjury.v1.GetAuditTargetRequest
+	(*ListQuotasRequest)(nil),          // 27: streamjury.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 28: streamjury.v1.ListQuotasResponse
+	(*Quota)(nil),                      // 29: streamjury.v1.Quota
+	(*GetAuditAllowanceRequest)(nil),   // 30: streamjury.v1.GetAuditAllowanceRequest
+	(*GetCaseRequest)(nil),             // 31: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 32: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 33: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 34: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 35: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 36: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 37: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 38: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 39: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 40: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 41: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 42: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 43: streamjury.v1.Earning
+	(*PayReduction)(nil),               // 44: streamjury.v1.PayReduction
+	(*ListEarningsResponse)(nil),       // 45: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 46: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 47: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 48: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 49: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 50: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 51: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 52: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 53: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 54: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 55: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 56: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 57: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 58: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 59: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 60: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 61: streamjury.v1.WatchRequest
+	(*InterruptedUpdate)(nil),          // 62: streamjury.v1.InterruptedUpdate
+	(*WatchUpdate)(nil),                // 63: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 64: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 65: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 66: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 67: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 68: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 69: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 70: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 71: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 72: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 73: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 74: streamjury.v1.LedgerMember
+	(*Attestation)(nil),                // 75: streamjury.v1.Attestation
+	(*Equivocation)(nil),               // 76: streamjury.v1.Equivocation
+	(*Parameters)(nil),                 // 77: streamjury.v1.Parameters
+	(*ChangeLedgerMembers)(nil),        // 78: streamjury.v1.ChangeLedgerMembers
+	(*Sponsor)(nil),                    // 79: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 80: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 81: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 82: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 83: streamjury.v1.Stream
+	(Verdict)(0),                       // 84: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 85: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 86: streamjury.v1.Case
+	(*Payment)(nil),                    // 87: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 88: streamjury.v1.PayDeduction
+	(ReductionCause)(0),                // 89: streamjury.v1.ReductionCause
 	(*StreamCharge)(nil),               // 90: streamjury.v1.StreamCharge
 	(*Period)(nil),                     // 91: streamjury.v1.Period
 	(*DatedMovement)(nil),              // 92: streamjury.v1.DatedMovement
@@ -5313,164 +5262,165 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*Proof)(nil),                      // 113: streamjury.v1.Proof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	70,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
-	5,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	71,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	72,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	73,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	74,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	75,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	8,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
-	76,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
-	77,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
-	72,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	78,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	75,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	73,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	79,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
-	75,  // 15: streamjury.v1.Network.leaving_members:type_name -> streamjury.v1.LedgerMember
-	71,  // 16: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	18,  // 17: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	80,  // 18: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	18,  // 19: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	81,  // 20: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	69,  // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	4,   // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
+	70,  // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	71,  // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	72,  // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	73,  // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	74,  // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	7,   // 7: streamjury.v1.NodeStatus.member_faults:type_name -> streamjury.v1.MemberFault
+	75,  // 8: streamjury.v1.NodeStatus.checkpoints:type_name -> streamjury.v1.Attestation
+	76,  // 9: streamjury.v1.NodeStatus.equivocation:type_name -> streamjury.v1.Equivocation
+	71,  // 10: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	77,  // 11: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	74,  // 12: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	72,  // 13: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	78,  // 14: streamjury.v1.Network.member_additions:type_name -> streamjury.v1.ChangeLedgerMembers
+	74,  // 15: streamjury.v1.Network.leaving_members:type_name -> streamjury.v1.LedgerMember
+	70,  // 16: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	17,  // 17: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	79,  // 18: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	17,  // 19: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	80,  // 20: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,   // 21: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	82,  // 22: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	18,  // 23: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	83,  // 24: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	81,  // 22: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	17,  // 23: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	82,  // 24: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,   // 25: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	84,  // 26: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	30,  // 27: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
-	18,  // 28: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	85,  // 29: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	86,  // 30: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	87,  // 31: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	82,  // 32: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	84,  // 33: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	80,  // 34: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	87,  // 35: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	18,  // 36: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	39,  // 37: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	72,  // 38: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	41,  // 39: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	18,  // 40: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	39,  // 41: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	88,  // 42: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	89,  // 43: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	85,  // 44: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	45,  // 45: streamjury.v1.Earning.reductions:type_name -> streamjury.v1.PayReduction
-	2,   // 46: streamjury.v1.PayReduction.cause:type_name -> streamjury.v1.ReductionCause
-	44,  // 47: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	18,  // 48: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	39,  // 49: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	90,  // 50: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	48,  // 51: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	91,  // 52: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	18,  // 53: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	91,  // 54: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	92,  // 55: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	18,  // 56: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	39,  // 57: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	93,  // 58: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	94,  // 59: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	76,  // 60: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
-	61,  // 61: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	63,  // 62: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
-	72,  // 63: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	75,  // 64: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	82,  // 65: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	80,  // 66: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	95,  // 67: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	87,  // 68: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	65,  // 69: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	96,  // 70: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	3,   // 71: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	6,   // 72: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	9,   // 73: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	10,  // 74: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	12,  // 75: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	13,  // 76: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	15,  // 77: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	16,  // 78: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	17,  // 79: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
-	19,  // 80: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	21,  // 81: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	22,  // 82: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	24,  // 83: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	24,  // 84: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	97,  // 85: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
-	25,  // 86: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	27,  // 87: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	28,  // 88: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
-	31,  // 89: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
-	32,  // 90: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	32,  // 91: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	33,  // 92: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	35,  // 93: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	37,  // 94: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	38,  // 95: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	40,  // 96: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	43,  // 97: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	47,  // 98: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	47,  // 99: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	51,  // 100: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	52,  // 101: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	54,  // 102: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	56,  // 103: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	57,  // 104: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	98,  // 105: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
-	99,  // 106: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
-	58,  // 107: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	59,  // 108: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	62,  // 109: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	66,  // 110: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	68,  // 111: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	4,   // 112: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	7,   // 113: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	100, // 114: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	11,  // 115: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	101, // 116: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	14,  // 117: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	102, // 118: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	80,  // 119: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	103, // 120: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
-	20,  // 121: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	82,  // 122: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	23,  // 123: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	84,  // 124: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	95,  // 125: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	104, // 126: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
-	26,  // 127: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	105, // 128: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	29,  // 129: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
-	106, // 130: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
-	87,  // 131: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	107, // 132: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	34,  // 133: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	36,  // 134: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	108, // 135: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	109, // 136: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	42,  // 137: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	46,  // 138: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	49,  // 139: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	50,  // 140: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	110, // 141: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	53,  // 142: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	55,  // 143: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	111, // 144: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	112, // 145: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	113, // 146: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
-	76,  // 147: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
-	60,  // 148: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	60,  // 149: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	64,  // 150: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	67,  // 151: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	69,  // 152: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	112, // [112:153] is the sub-list for method output_type
-	71,  // [71:112] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	83,  // 26: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	29,  // 27: streamjury.v1.ListQuotasResponse.quotas:type_name -> streamjury.v1.Quota
+	17,  // 28: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	84,  // 29: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	85,  // 30: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	86,  // 31: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	81,  // 32: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	83,  // 33: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	79,  // 34: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	86,  // 35: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	17,  // 36: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	38,  // 37: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	71,  // 38: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	40,  // 39: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	17,  // 40: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	38,  // 41: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	87,  // 42: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	88,  // 43: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	84,  // 44: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	44,  // 45: streamjury.v1.Earning.reductions:type_name -> streamjury.v1.PayReduction
+	44,  // 46: streamjury.v1.Earning.stream_changes:type_name -> streamjury.v1.PayReduction
+	89,  // 47: streamjury.v1.PayReduction.cause:type_name -> streamjury.v1.ReductionCause
+	43,  // 48: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	17,  // 49: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	38,  // 50: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	90,  // 51: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	47,  // 52: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	91,  // 53: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	17,  // 54: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	91,  // 55: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	92,  // 56: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	17,  // 57: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	38,  // 58: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	93,  // 59: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	94,  // 60: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	75,  // 61: streamjury.v1.ExportRequest.state_attestations:type_name -> streamjury.v1.Attestation
+	60,  // 62: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	62,  // 63: streamjury.v1.WatchRequest.interrupted_updates:type_name -> streamjury.v1.InterruptedUpdate
+	71,  // 64: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	74,  // 65: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	81,  // 66: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	79,  // 67: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	95,  // 68: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	86,  // 69: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	64,  // 70: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	96,  // 71: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,   // 72: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,   // 73: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	8,   // 74: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	9,   // 75: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	11,  // 76: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	12,  // 77: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	14,  // 78: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	15,  // 79: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16,  // 80: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	18,  // 81: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	20,  // 82: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	21,  // 83: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	23,  // 84: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	23,  // 85: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	97,  // 86: streamjury.v1.LedgerService.GetRunLogs:input_type -> streamjury.v1.GetRunLogsRequest
+	24,  // 87: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	26,  // 88: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	27,  // 89: streamjury.v1.LedgerService.ListQuotas:input_type -> streamjury.v1.ListQuotasRequest
+	30,  // 90: streamjury.v1.LedgerService.GetAuditAllowance:input_type -> streamjury.v1.GetAuditAllowanceRequest
+	31,  // 91: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	31,  // 92: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	32,  // 93: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	34,  // 94: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	36,  // 95: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	37,  // 96: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	39,  // 97: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	42,  // 98: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	46,  // 99: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	46,  // 100: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	50,  // 101: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	51,  // 102: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	53,  // 103: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	55,  // 104: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	56,  // 105: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	98,  // 106: streamjury.v1.LedgerService.GetProof:input_type -> streamjury.v1.GetProofRequest
+	99,  // 107: streamjury.v1.LedgerService.GetStateAttestation:input_type -> streamjury.v1.GetStateAttestationRequest
+	57,  // 108: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	58,  // 109: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	61,  // 110: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	65,  // 111: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	67,  // 112: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,   // 113: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,   // 114: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	100, // 115: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	10,  // 116: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	101, // 117: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	13,  // 118: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	102, // 119: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	79,  // 120: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	103, // 121: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	19,  // 122: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	81,  // 123: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	22,  // 124: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	83,  // 125: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	95,  // 126: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	104, // 127: streamjury.v1.LedgerService.GetRunLogs:output_type -> streamjury.v1.GetRunLogsResponse
+	25,  // 128: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	105, // 129: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	28,  // 130: streamjury.v1.LedgerService.ListQuotas:output_type -> streamjury.v1.ListQuotasResponse
+	106, // 131: streamjury.v1.LedgerService.GetAuditAllowance:output_type -> streamjury.v1.AuditAllowance
+	86,  // 132: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	107, // 133: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	33,  // 134: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	35,  // 135: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	108, // 136: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	109, // 137: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	41,  // 138: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	45,  // 139: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	48,  // 140: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	49,  // 141: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	110, // 142: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	52,  // 143: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	54,  // 144: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	111, // 145: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	112, // 146: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	113, // 147: streamjury.v1.LedgerService.GetProof:output_type -> streamjury.v1.Proof
+	75,  // 148: streamjury.v1.LedgerService.GetStateAttestation:output_type -> streamjury.v1.Attestation
+	59,  // 149: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	59,  // 150: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	63,  // 151: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	66,  // 152: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	68,  // 153: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	113, // [113:154] is the sub-list for method output_type
+	72,  // [72:113] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -5506,7 +5456,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      2,
 			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -1068,6 +1068,13 @@ func (m *Earning) CloneVT() *Earning {
 		}
 		r.Reductions = tmpContainer
 	}
+	if rhs := m.StreamChanges; rhs != nil {
+		tmpContainer := make([]*PayReduction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StreamChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3268,6 +3275,23 @@ func (this *Earning) EqualVT(that *Earning) bool {
 	}
 	for i, vx := range this.Reductions {
 		vy := that.Reductions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PayReduction{}
+			}
+			if q == nil {
+				q = &PayReduction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.StreamChanges) != len(that.StreamChanges) {
+		return false
+	}
+	for i, vx := range this.StreamChanges {
+		vy := that.StreamChanges[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &PayReduction{}
@@ -6723,6 +6747,20 @@ func (m *Earning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StreamChanges) > 0 {
+		for iNdEx := len(m.StreamChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StreamChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Reductions) > 0 {
 		for iNdEx := len(m.Reductions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Reductions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9593,6 +9631,12 @@ func (m *Earning) SizeVT() (n int) {
 	}
 	if len(m.Reductions) > 0 {
 		for _, e := range m.Reductions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.StreamChanges) > 0 {
+		for _, e := range m.StreamChanges {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -16417,6 +16461,40 @@ func (m *Earning) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reductions = append(m.Reductions, &PayReduction{})
 			if err := m.Reductions[len(m.Reductions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamChanges = append(m.StreamChanges, &PayReduction{})
+			if err := m.StreamChanges[len(m.StreamChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -208,6 +208,66 @@ func (StreamProblem) EnumDescriptor() ([]byte, []int) {
 	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
+type ReductionCause int32
+
+const (
+	ReductionCause_REDUCTION_CAUSE_UNSPECIFIED ReductionCause = 0
+	ReductionCause_REDUCTION_CAUSE_CLOSED      ReductionCause = 1
+	ReductionCause_REDUCTION_CAUSE_UNDERFUNDED ReductionCause = 2
+	// The sponsor lowered the pay, or divided it among more positions.
+	ReductionCause_REDUCTION_CAUSE_LOWER_PAY     ReductionCause = 3
+	ReductionCause_REDUCTION_CAUSE_POSITION_LOST ReductionCause = 4
+	// The previous epoch also paid for earlier ones. No StreamChange has this cause.
+	ReductionCause_REDUCTION_CAUSE_BACK_PAY ReductionCause = 5
+)
+
+// Enum value maps for ReductionCause.
+var (
+	ReductionCause_name = map[int32]string{
+		0: "REDUCTION_CAUSE_UNSPECIFIED",
+		1: "REDUCTION_CAUSE_CLOSED",
+		2: "REDUCTION_CAUSE_UNDERFUNDED",
+		3: "REDUCTION_CAUSE_LOWER_PAY",
+		4: "REDUCTION_CAUSE_POSITION_LOST",
+		5: "REDUCTION_CAUSE_BACK_PAY",
+	}
+	ReductionCause_value = map[string]int32{
+		"REDUCTION_CAUSE_UNSPECIFIED":   0,
+		"REDUCTION_CAUSE_CLOSED":        1,
+		"REDUCTION_CAUSE_UNDERFUNDED":   2,
+		"REDUCTION_CAUSE_LOWER_PAY":     3,
+		"REDUCTION_CAUSE_POSITION_LOST": 4,
+		"REDUCTION_CAUSE_BACK_PAY":      5,
+	}
+)
+
+func (x ReductionCause) Enum() *ReductionCause {
+	p := new(ReductionCause)
+	*p = x
+	return p
+}
+
+func (x ReductionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReductionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_records_proto_enumTypes[3].Descriptor()
+}
+
+func (ReductionCause) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_records_proto_enumTypes[3]
+}
+
+func (x ReductionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReductionCause.Descriptor instead.
+func (ReductionCause) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
+}
+
 // Sponsor funds streams and admits their subscribers.
 type Sponsor struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2509,8 +2569,10 @@ type Settlement struct {
 	Abridged bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// The sum of StreamStanding.deliveries_per_epoch at the epoch's end; 0 under rules 1.
 	DeliveriesPerEpoch uint64 `protobuf:"varint,10,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rules 5. By ascending stream_id and cause. Left out with the charges, or with their lists of relays.
+	StreamChanges []*StreamChange `protobuf:"bytes,140,rep,name=stream_changes,json=streamChanges,proto3" json:"stream_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
@@ -2613,6 +2675,13 @@ func (x *Settlement) GetDeliveriesPerEpoch() uint64 {
 	return 0
 }
 
+func (x *Settlement) GetStreamChanges() []*StreamChange {
+	if x != nil {
+		return x.StreamChanges
+	}
+	return nil
+}
+
 // Payment is one relay's net pay for one epoch.
 type Payment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2627,7 +2696,9 @@ type Payment struct {
 	// earlier payment listed as unpaid, and that this one pays, is subtracted, so the value can be negative.
 	CarriedUnpaidMs int64 `protobuf:"varint,20,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
 	// Time in the epoch that neither amount nor unpaid_ms includes, because a keepalive can still decide it.
-	UndecidedMs   int64 `protobuf:"varint,21,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	UndecidedMs int64 `protobuf:"varint,21,opt,name=undecided_ms,json=undecidedMs,proto3" json:"undecided_ms,omitempty"`
+	// Rules 5. Absent if each of its fields is 0.
+	Causes        *PaymentCauses `protobuf:"bytes,140,opt,name=causes,proto3" json:"causes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2704,6 +2775,146 @@ func (x *Payment) GetUndecidedMs() int64 {
 	return 0
 }
 
+func (x *Payment) GetCauses() *PaymentCauses {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+// PaymentCauses has the times that make a payment differ from that of a whole epoch.
+type PaymentCauses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parts of Payment.unpaid_ms.
+	SilentMs      int64 `protobuf:"varint,1,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	SuspendedMs   int64 `protobuf:"varint,2,opt,name=suspended_ms,json=suspendedMs,proto3" json:"suspended_ms,omitempty"`
+	MaintenanceMs int64 `protobuf:"varint,3,opt,name=maintenance_ms,json=maintenanceMs,proto3" json:"maintenance_ms,omitempty"`
+	// Time in earlier epochs that the payment pays.
+	BackPaidMs    int64 `protobuf:"varint,4,opt,name=back_paid_ms,json=backPaidMs,proto3" json:"back_paid_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentCauses) Reset() {
+	*x = PaymentCauses{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentCauses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentCauses) ProtoMessage() {}
+
+func (x *PaymentCauses) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentCauses.ProtoReflect.Descriptor instead.
+func (*PaymentCauses) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PaymentCauses) GetSilentMs() int64 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *PaymentCauses) GetSuspendedMs() int64 {
+	if x != nil {
+		return x.SuspendedMs
+	}
+	return 0
+}
+
+func (x *PaymentCauses) GetMaintenanceMs() int64 {
+	if x != nil {
+		return x.MaintenanceMs
+	}
+	return 0
+}
+
+func (x *PaymentCauses) GetBackPaidMs() int64 {
+	if x != nil {
+		return x.BackPaidMs
+	}
+	return 0
+}
+
+// StreamChange is an event of one epoch that lowers the pay of some relays of a stream. It names a relay for one cause only.
+type StreamChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Cause    ReductionCause         `protobuf:"varint,2,opt,name=cause,proto3,enum=streamjury.v1.ReductionCause" json:"cause,omitempty"`
+	// Ascending. A closure also names the relays that were away, and would have taken their positions back.
+	RelayIds      []uint32 `protobuf:"varint,3,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamChange) Reset() {
+	*x = StreamChange{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamChange) ProtoMessage() {}
+
+func (x *StreamChange) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamChange.ProtoReflect.Descriptor instead.
+func (*StreamChange) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StreamChange) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamChange) GetCause() ReductionCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ReductionCause_REDUCTION_CAUSE_UNSPECIFIED
+}
+
+func (x *StreamChange) GetRelayIds() []uint32 {
+	if x != nil {
+		return x.RelayIds
+	}
+	return nil
+}
+
 // StreamCharge is what one stream paid for one epoch.
 type StreamCharge struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2728,7 +2939,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[21]
+	mi := &file_streamjury_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2951,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[21]
+	mi := &file_streamjury_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2964,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -3069,7 +3280,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\fchange_count\x18\x18 \x01(\x04R\vchangeCount\":\n" +
 	"\x06Period\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x9b\x03\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xe0\x03\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
@@ -3084,14 +3295,26 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\runobserved_ms\x18\b \x01(\x03R\funobservedMs\x12\x1a\n" +
 	"\babridged\x18\t \x01(\bR\babridged\x120\n" +
 	"\x14deliveries_per_epoch\x18\n" +
-	" \x01(\x04R\x12deliveriesPerEpoch\"\xbc\x01\n" +
+	" \x01(\x04R\x12deliveriesPerEpoch\x12C\n" +
+	"\x0estream_changes\x18\x8c\x01 \x03(\v2\x1b.streamjury.v1.StreamChangeR\rstreamChanges\"\xf3\x01\n" +
 	"\aPayment\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12\x1b\n" +
 	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\x12*\n" +
 	"\x11carried_unpaid_ms\x18\x14 \x01(\x03R\x0fcarriedUnpaidMs\x12!\n" +
-	"\fundecided_ms\x18\x15 \x01(\x03R\vundecidedMs\"\xef\x02\n" +
+	"\fundecided_ms\x18\x15 \x01(\x03R\vundecidedMs\x125\n" +
+	"\x06causes\x18\x8c\x01 \x01(\v2\x1c.streamjury.v1.PaymentCausesR\x06causes\"\x98\x01\n" +
+	"\rPaymentCauses\x12\x1b\n" +
+	"\tsilent_ms\x18\x01 \x01(\x03R\bsilentMs\x12!\n" +
+	"\fsuspended_ms\x18\x02 \x01(\x03R\vsuspendedMs\x12%\n" +
+	"\x0emaintenance_ms\x18\x03 \x01(\x03R\rmaintenanceMs\x12 \n" +
+	"\fback_paid_ms\x18\x04 \x01(\x03R\n" +
+	"backPaidMs\"}\n" +
+	"\fStreamChange\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x123\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x1d.streamjury.v1.ReductionCauseR\x05cause\x12\x1b\n" +
+	"\trelay_ids\x18\x03 \x03(\rR\brelayIds\"\xef\x02\n" +
 	"\fStreamCharge\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +
@@ -3126,7 +3349,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x1bSTREAM_PROBLEM_NO_PUBLISHER\x10\x04\x12\x1c\n" +
 	"\x18STREAM_PROBLEM_NO_ISSUER\x10\x05\x12!\n" +
 	"\x1dSTREAM_PROBLEM_MISSING_RELAYS\x10\x06\x12\x1e\n" +
-	"\x1aSTREAM_PROBLEM_UNCONFIRMED\x10\aB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x1aSTREAM_PROBLEM_UNCONFIRMED\x10\a*\xce\x01\n" +
+	"\x0eReductionCause\x12\x1f\n" +
+	"\x1bREDUCTION_CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16REDUCTION_CAUSE_CLOSED\x10\x01\x12\x1f\n" +
+	"\x1bREDUCTION_CAUSE_UNDERFUNDED\x10\x02\x12\x1d\n" +
+	"\x19REDUCTION_CAUSE_LOWER_PAY\x10\x03\x12!\n" +
+	"\x1dREDUCTION_CAUSE_POSITION_LOST\x10\x04\x12\x1c\n" +
+	"\x18REDUCTION_CAUSE_BACK_PAY\x10\x05B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_records_proto_rawDescOnce sync.Once
@@ -3140,71 +3370,77 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_records_proto_rawDescData
 }
 
-var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
 	(StreamProblem)(0),      // 2: streamjury.v1.StreamProblem
-	(*Sponsor)(nil),         // 3: streamjury.v1.Sponsor
-	(*Budget)(nil),          // 4: streamjury.v1.Budget
-	(*Revocation)(nil),      // 5: streamjury.v1.Revocation
-	(*KeyEscrow)(nil),       // 6: streamjury.v1.KeyEscrow
-	(*EscrowedKey)(nil),     // 7: streamjury.v1.EscrowedKey
-	(*SponsorServices)(nil), // 8: streamjury.v1.SponsorServices
-	(*Relay)(nil),           // 9: streamjury.v1.Relay
-	(*PayRelease)(nil),      // 10: streamjury.v1.PayRelease
-	(*RelayEndpoint)(nil),   // 11: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 12: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 13: streamjury.v1.Stream
-	(*IssuerAudience)(nil),  // 14: streamjury.v1.IssuerAudience
-	(*StreamStanding)(nil),  // 15: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 16: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 17: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 18: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 19: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 20: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 21: streamjury.v1.Period
-	(*Settlement)(nil),      // 22: streamjury.v1.Settlement
-	(*Payment)(nil),         // 23: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 24: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 25: streamjury.v1.RelayPenalties
-	(*FormerPublisher)(nil), // 26: streamjury.v1.FormerPublisher
-	(*Run)(nil),             // 27: streamjury.v1.Run
-	(*RunStatus)(nil),       // 28: streamjury.v1.RunStatus
+	(ReductionCause)(0),     // 3: streamjury.v1.ReductionCause
+	(*Sponsor)(nil),         // 4: streamjury.v1.Sponsor
+	(*Budget)(nil),          // 5: streamjury.v1.Budget
+	(*Revocation)(nil),      // 6: streamjury.v1.Revocation
+	(*KeyEscrow)(nil),       // 7: streamjury.v1.KeyEscrow
+	(*EscrowedKey)(nil),     // 8: streamjury.v1.EscrowedKey
+	(*SponsorServices)(nil), // 9: streamjury.v1.SponsorServices
+	(*Relay)(nil),           // 10: streamjury.v1.Relay
+	(*PayRelease)(nil),      // 11: streamjury.v1.PayRelease
+	(*RelayEndpoint)(nil),   // 12: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 13: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 14: streamjury.v1.Stream
+	(*IssuerAudience)(nil),  // 15: streamjury.v1.IssuerAudience
+	(*StreamStanding)(nil),  // 16: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 17: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 18: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 19: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 20: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 21: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 22: streamjury.v1.Period
+	(*Settlement)(nil),      // 23: streamjury.v1.Settlement
+	(*Payment)(nil),         // 24: streamjury.v1.Payment
+	(*PaymentCauses)(nil),   // 25: streamjury.v1.PaymentCauses
+	(*StreamChange)(nil),    // 26: streamjury.v1.StreamChange
+	(*StreamCharge)(nil),    // 27: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 28: streamjury.v1.RelayPenalties
+	(*FormerPublisher)(nil), // 29: streamjury.v1.FormerPublisher
+	(*Run)(nil),             // 30: streamjury.v1.Run
+	(*RunStatus)(nil),       // 31: streamjury.v1.RunStatus
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
-	8,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	17, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
-	5,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
-	4,  // 3: streamjury.v1.Sponsor.budget:type_name -> streamjury.v1.Budget
-	7,  // 4: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
+	9,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
+	18, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	6,  // 2: streamjury.v1.Sponsor.revocations:type_name -> streamjury.v1.Revocation
+	5,  // 3: streamjury.v1.Sponsor.budget:type_name -> streamjury.v1.Budget
+	8,  // 4: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
 	0,  // 5: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	25, // 6: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	10, // 7: streamjury.v1.Relay.pay_releases:type_name -> streamjury.v1.PayRelease
-	12, // 8: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	28, // 6: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	11, // 7: streamjury.v1.Relay.pay_releases:type_name -> streamjury.v1.PayRelease
+	13, // 8: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
 	1,  // 9: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	15, // 10: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	17, // 11: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	14, // 12: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
-	16, // 13: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
+	16, // 10: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	18, // 11: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	15, // 12: streamjury.v1.Stream.issuer_audiences:type_name -> streamjury.v1.IssuerAudience
+	17, // 13: streamjury.v1.Stream.last_route:type_name -> streamjury.v1.StreamRoute
 	2,  // 14: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	11, // 15: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	17, // 16: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	26, // 17: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
-	27, // 18: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
-	28, // 19: streamjury.v1.StreamRoute.run_status:type_name -> streamjury.v1.RunStatus
-	11, // 20: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	19, // 21: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	21, // 22: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	23, // 23: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	24, // 24: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	20, // 25: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 15: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	18, // 16: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	29, // 17: streamjury.v1.StreamRoute.former_publishers:type_name -> streamjury.v1.FormerPublisher
+	30, // 18: streamjury.v1.StreamRoute.last_run:type_name -> streamjury.v1.Run
+	31, // 19: streamjury.v1.StreamRoute.run_status:type_name -> streamjury.v1.RunStatus
+	12, // 20: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	20, // 21: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	22, // 22: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	24, // 23: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	27, // 24: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	21, // 25: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	26, // 26: streamjury.v1.Settlement.stream_changes:type_name -> streamjury.v1.StreamChange
+	25, // 27: streamjury.v1.Payment.causes:type_name -> streamjury.v1.PaymentCauses
+	3,  // 28: streamjury.v1.StreamChange.cause:type_name -> streamjury.v1.ReductionCause
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -3219,8 +3455,8 @@ func file_streamjury_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   22,
+			NumEnums:      4,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,8 @@ type commandRow struct {
 	Reasons      string
 	PayReleases  []commandRow `json:"pay_releases"`
 }
+
+var quotedNamePattern = regexp.MustCompile(`stream "([^"]*)"`)
 
 // readRows returns the text of each cell of the tables under selector, without the commas of numbers.
 func readRows(ctx context.Context, t *testing.T, selector string) [][]string {
@@ -81,7 +84,13 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 				expected = append(expected, []string{statement[line.StreamID-1].StreamName, fmt.Sprint(line.Amount)})
 			}
 		}
-		require.Equal(t, expected, readRows(ctx, t, "#streams"))
+		var paidRows [][]string
+		for _, row := range readRows(ctx, t, "#streams") {
+			if row[1] != "0" { // The page also lists a stream whose deposit is empty.
+				paidRows = append(paidRows, row[:2])
+			}
+		}
+		require.Equal(t, expected, paidRows)
 		require.Equal(t, markupStreamName, expected[0][0])
 		require.Contains(t, rows[0][4], fmt.Sprintf("Relay %s: %s", relayID, expected[0][1]))
 
@@ -118,7 +127,9 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 		rows, allReasons := readRows(ctx, t, "main > section:first-of-type"), ""
 		for index, earning := range earnings {
 			row := rows[len(rows)-1-index]
-			require.Equal(t, strings.ToLower(fmt.Sprintln(earning.Pay, earning.Amount, earning.Reasons)), strings.ToLower(fmt.Sprintln(row[1], row[4], row[5])))
+			reasons := strings.ReplaceAll(earning.Reasons, fmt.Sprintf("%q", markupStreamName), "“\u2068"+markupStreamName+"\u2069”")
+			reasons = quotedNamePattern.ReplaceAllString(reasons, "stream “\u2068$1\u2069”")
+			require.Equal(t, strings.ToLower(fmt.Sprintln(earning.Pay, earning.Amount, reasons)), strings.ToLower(fmt.Sprintln(row[1], row[4], row[5])))
 			allReasons += earning.Reasons
 		}
 		require.Contains(t, allReasons, fmt.Sprintf("less than in the previous epoch from stream %q, which closed", markupStreamName))

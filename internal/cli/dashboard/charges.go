@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -120,6 +121,19 @@ type streamPayment struct {
 	StreamID uint32
 	Name     string
 	Amount   uint64
+	Cause    apiv1.ReductionCause
+}
+
+// listStreamPayments ascends by stream ID, and includes the changed streams that paid nothing.
+func listStreamPayments(earning *apiv1.Earning) []streamPayment {
+	payments := map[uint32]streamPayment{}
+	for index := range min(len(earning.StreamIds), len(earning.StreamNames), len(earning.StreamAmounts)) {
+		payments[earning.StreamIds[index]] = streamPayment{StreamID: earning.StreamIds[index], Name: earning.StreamNames[index], Amount: earning.StreamAmounts[index]}
+	}
+	for _, change := range earning.StreamChanges {
+		payments[change.StreamId] = streamPayment{change.StreamId, change.StreamName, payments[change.StreamId].Amount, change.Cause}
+	}
+	return slices.SortedFunc(maps.Values(payments), func(a, b streamPayment) int { return cmp.Compare(a.StreamID, b.StreamID) })
 }
 
 type relayPaymentData struct {
@@ -144,9 +158,7 @@ func (s *server) loadRelayPayment(ctx context.Context, request *http.Request, ne
 	})
 	data.Earnings = response.GetEarnings()
 	for _, earning := range data.Earnings {
-		for index := range min(len(earning.StreamIds), len(earning.StreamNames), len(earning.StreamAmounts)) {
-			data.Payments = append(data.Payments, streamPayment{earning.StreamIds[index], earning.StreamNames[index], earning.StreamAmounts[index]})
-		}
+		data.Payments = listStreamPayments(earning)
 	}
 	data.PaymentCount = len(data.Payments)
 	data.Payments, data.NextPageToken = cutPage(data.Payments, firstIndex)

@@ -90,6 +90,21 @@ func TestPages(t *testing.T) {
 		require.NotContains(t, requirePage(t, url+"/streams?sponsor=2", http.StatusOK), "are shown")
 	})
 
+	t.Run("a relay's payment lists a stream whose deposit is empty", func(t *testing.T) {
+		var unpaid *apiv1.StatementLine
+		f.WaitUntil("stream 2 pays a relay nothing", func() bool {
+			statement, err := f.Client.ListStatementLines(t.Context(), &apiv1.ListStatementLinesRequest{StreamId: 2})
+			require.NoError(t, err)
+			index := slices.IndexFunc(statement.Lines, func(line *apiv1.StatementLine) bool { return len(line.Charge.UnpaidRelayIds) > 0 })
+			if index >= 0 {
+				unpaid = statement.Lines[index]
+			}
+			return index >= 0
+		})
+		requirePage(t, fmt.Sprintf("%s/settlements/%d/relays/%d", f.url, unpaid.Epoch, unpaid.Charge.UnpaidRelayIds[0]), http.StatusOK,
+			longStreamName+`</bdi></a></td><td class="number">0</td><td>Underfunded`)
+	})
+
 	t.Run("case page shows the whole loss", func(t *testing.T) {
 		requirePage(t, f.url+"/cases?status=closed&verdict=ejected", http.StatusOK, `href="/cases/1"`, "The jury ejected the relay for dropping.")
 		f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 1))

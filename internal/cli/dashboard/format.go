@@ -19,6 +19,9 @@ import (
 
 var numberPrinter = message.NewPrinter(language.English)
 
+// pageNotation isolates a name's writing direction from the sentence, as a bdi element does.
+var pageNotation = figures.Notation{FormatAmount: formatNumber, QuoteName: func(name string) string { return "“\u2068" + name + "\u2069”" }}
+
 func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 	return template.FuncMap{
 		"formatNumber":        formatWrappableNumber,
@@ -45,7 +48,7 @@ func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 		},
 		"explainProblem": figures.ExplainProblem,
 		"explainEarning": func(earning *apiv1.Earning) string {
-			return capitalize(strings.Join(figures.ExplainEarning(earning), "; "))
+			return capitalize(strings.Join(pageNotation.ExplainEarning(earning), "; "))
 		},
 		"getSampleDefinition": func() string { return figures.SampleDefinition },
 		"getCoveredPercent":   figures.GetCoveredPercent,

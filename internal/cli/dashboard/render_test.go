@@ -117,3 +117,11 @@ func TestRefreshesLeaveHalfOfTheBurstToNavigation(t *testing.T) {
 	require.Equal(t, maxPageBurst/2, countAdmitted("1"))
 	require.Equal(t, maxPageBurst/2, countAdmitted(""))
 }
+
+func TestReasonGroupsDigitsAndKeepsTheName(t *testing.T) {
+	reduction := &apiv1.PayReduction{StreamId: 1, StreamName: "a\u200cb\\", Amount: 12_500, Cause: apiv1.ReductionCause_REDUCTION_CAUSE_CLOSED}
+	history := relayHistory{Earnings: []*apiv1.Earning{{Reductions: []*apiv1.PayReduction{reduction}}}}
+	body, err := testRenderer.renderPage(page{Template: "relay_epochs", Data: &relayEpochsData{relayHistory: history}}, &url.URL{})
+	require.NoError(t, err)
+	require.Contains(t, string(body), "12,500 less than in the previous epoch from stream “\u2068"+reduction.StreamName+"\u2069”, which closed")
+}

@@ -40,6 +40,15 @@ func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
 			earning.UnderfundedStreamCount += uint32(min(charge.Shortfall, 1))
 		}
 	}
+	for _, change := range settlement.StreamChanges {
+		for _, relayID := range change.RelayIds {
+			earning := earnings[relayID]
+			if earning == nil {
+				earning = addEarning(&apiv1.Payment{RelayId: relayID})
+			}
+			earning.StreamChanges = append(earning.StreamChanges, &apiv1.PayReduction{StreamId: change.StreamId, Cause: change.Cause, StreamCount: 1})
+		}
+	}
 	for groupIndex, group := range groups {
 		w.setMessage(encodeKey(earningTable, uint64(groupIndex), settlement.Epoch), group)
 		w.set(encodeKey(epochGroupTable, settlement.Epoch, uint64(groupIndex)), nil)

@@ -237,6 +237,7 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 		w.addSummary(settlement)
 		w.addEarnings(settlement)
 		w.addCharges(settlement)
+		settlement.StreamChanges = nil
 		settlement.Charges, w.progress.SettledEpoch, w.epochEndsMs[settlement.Epoch] = nil, settlement.Epoch, settlement.EpochEndMs
 	case *apiv1.Event_MoneyMoved:
 		w.addMovements(event.TimeMs, kind.MoneyMoved.Movements, false)

@@ -61,7 +61,7 @@ func (a *Archive) GetSettlement(epoch protocol.Epoch, includeCharges bool) (*api
 	}
 	event, err := a.getEvent(location, matches)
 	if settlement := event.GetEpochSettled(); settlement != nil {
-		settlement.Charges = nil
+		settlement.Charges, settlement.StreamChanges = nil, nil
 	}
 	return event.GetEpochSettled(), err
 }

@@ -2,102 +2,76 @@ package figures
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-const (
-	// ReductionContextEpochs is the number of earlier epochs on which an earning's reductions depend.
-	ReductionContextEpochs = 2
-	// maxNamedReductions bounds the lookups for one earning.
-	maxNamedReductions = 3
-	// steadyPayRatio allows for unpaid time that falls unevenly on a relay's streams.
-	steadyPayRatio = 0.9
-)
+// maxNamedReductions bounds the lookups of names for one earning.
+const maxNamedReductions = 3
 
-// StreamHistory answers the lookups of AddReductions.
-type StreamHistory interface {
-	GetStream(id uint32) *apiv1.Stream
-	// GetCharge returns nil if stream has none in epoch, or that is not settled.
-	GetCharge(stream *apiv1.Stream, epoch uint64) *apiv1.StreamCharge
-}
-
-// AddReductions takes one relay's earnings of consecutive epochs, which must list their streams. It changes none of the
-// first contextCount. ReductionContextEpochs of those make the result independent of where a list begins.
-func AddReductions(earnings []*apiv1.Earning, contextCount int, epochMs int64, history StreamHistory) {
-	previous, previousShare := new(apiv1.Earning), 1.0
+// AddReductions takes one relay's earnings of consecutive epochs, which must list their streams, and changes none of the first
+// contextCount. Each amount is a difference to the previous epoch, and each cause is one that a settlement has recorded.
+func AddReductions(earnings []*apiv1.Earning, contextCount int, history StreamHistory) {
+	previous := new(apiv1.Earning)
 	for index, current := range earnings {
-		// An epoch also pays for time that the previous one left undecided or unobserved.
-		payment, earlierMs := current.GetPayment(), previous.GetPayment().GetUndecidedMs()+previous.UnobservedMs
-		paidShare := max(0, 1+float64(earlierMs-payment.GetCarriedUnpaidMs()-payment.GetUnpaidMs()-payment.GetUndecidedMs()-current.UnobservedMs)/float64(epochMs))
-		if index >= contextCount && !current.Abridged && !current.IsAfterEjection && current.EjectionVerdict == apiv1.Verdict_VERDICT_UNSPECIFIED {
-			current.Reductions = listReductions(previous, current, max(1, previousShare), min(1, paidShare), history)
+		if index >= contextCount && hasComparableStreams(current) {
+			current.Reductions = listReductions(previous, current)
+			for _, reduction := range current.Reductions {
+				if reduction.StreamId != 0 {
+					reduction.StreamName = history.GetStream(reduction.StreamId).GetSettings().GetName()
+				}
+			}
 		}
-		previous, previousShare = current, paidShare
+		previous = current
 	}
 }
 
-// listReductions takes the time for which each earning paid, in epochs.
-func listReductions(previous, current *apiv1.Earning, previousShare, paidShare float64, history StreamHistory) (reductions []*apiv1.PayReduction) {
-	amounts := map[uint32]uint64{}
-	for index, id := range current.StreamIds {
-		amounts[id] = current.StreamAmounts[index]
+// hasComparableStreams is false for an abridged settlement, and where an ejection is the one cause.
+func hasComparableStreams(earning *apiv1.Earning) bool {
+	return !earning.Abridged && !earning.IsAfterEjection && earning.EjectionVerdict == apiv1.Verdict_VERDICT_UNSPECIFIED
+}
+
+func getStreamAmounts(earning *apiv1.Earning) map[uint32]uint64 {
+	amounts := make(map[uint32]uint64, len(earning.StreamIds))
+	for index, id := range earning.StreamIds {
+		amounts[id] = earning.StreamAmounts[index]
 	}
-	for index, id := range previous.StreamIds {
-		// Rounding moves one unit between the relays of a stream.
-		if expected := float64(previous.StreamAmounts[index]) / previousShare * paidShare; float64(amounts[id]+1) < steadyPayRatio*expected {
-			reductions = append(reductions, &apiv1.PayReduction{StreamId: id, Amount: uint64(math.Round(expected)) - amounts[id], StreamCount: 1})
+	return amounts
+}
+
+func listReductions(previous, current *apiv1.Earning) (reductions []*apiv1.PayReduction) {
+	previousAmounts, amounts := getStreamAmounts(previous), getStreamAmounts(current)
+	getDecrease := func(id uint32) uint64 { return previousAmounts[id] - min(previousAmounts[id], amounts[id]) }
+	causes := map[uint32]apiv1.ReductionCause{}
+	for _, change := range previous.StreamChanges { // A stream that ended within that epoch still paid a part of it.
+		isClosed, isLost := change.Cause == apiv1.ReductionCause_REDUCTION_CAUSE_CLOSED, change.Cause == apiv1.ReductionCause_REDUCTION_CAUSE_POSITION_LOST
+		if getDecrease(change.StreamId) > 0 && (isClosed || isLost && amounts[change.StreamId] == 0) {
+			causes[change.StreamId] = change.Cause
 		}
 	}
-	slices.SortStableFunc(reductions, func(a, b *apiv1.PayReduction) int { return cmp.Compare(b.Amount, a.Amount) })
-	named, others := reductions[:min(len(reductions), maxNamedReductions)], new(apiv1.PayReduction)
-	for _, reduction := range reductions[len(named):] {
-		others.Amount, others.StreamCount = others.Amount+reduction.Amount, others.StreamCount+1
+	for _, change := range current.StreamChanges {
+		causes[change.StreamId] = change.Cause
 	}
-	for _, reduction := range named {
-		stream := history.GetStream(reduction.StreamId)
-		reduction.StreamName = stream.GetSettings().GetName()
-		reduction.Cause = findReductionCause(stream, current.Epoch, float64(amounts[reduction.StreamId])/paidShare, history)
+	for id, cause := range causes {
+		reductions = append(reductions, &apiv1.PayReduction{StreamId: id, Cause: cause, Amount: getDecrease(id), StreamCount: 1})
 	}
-	if others.StreamCount > 0 {
-		return append(named, others)
-	}
-	return named
-}
+	slices.SortFunc(reductions, func(a, b *apiv1.PayReduction) int {
+		return cmp.Or(cmp.Compare(b.Amount, a.Amount), cmp.Compare(a.StreamId, b.StreamId))
+	})
+	reductions = reductions[:min(len(reductions), maxNamedReductions)]
 
-// findReductionCause takes what stream would have paid the relay in epoch without its unpaid time.
-func findReductionCause(stream *apiv1.Stream, epoch uint64, amount float64, history StreamHistory) apiv1.ReductionCause {
-	charge := history.GetCharge(stream, epoch)
-	var bestAmount float64
-	for _, paid := range charge.GetRelayAmounts() {
-		bestAmount = max(bestAmount, float64(paid))
+	others := new(apiv1.PayReduction)
+	for _, id := range previous.StreamIds {
+		if getDecrease(id) > 0 && !slices.ContainsFunc(reductions, func(named *apiv1.PayReduction) bool { return named.StreamId == id }) {
+			others.Amount, others.StreamCount = others.Amount+getDecrease(id), others.StreamCount+1
+		}
 	}
-	// The record has no time of closure. The epoch after it may still pay for late keepalives, and no later one does.
-	settings := stream.GetSettings()
-	isCutShort := bestAmount < steadyPayRatio*float64(settings.GetPayPerEpoch())/float64(settings.GetRelayCount())
-	switch {
-	case charge.GetShortfall() > 0:
-		return apiv1.ReductionCause_REDUCTION_CAUSE_UNDERFUNDED
-	case stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN && isCutShort && history.GetCharge(stream, epoch+2) == nil:
-		return apiv1.ReductionCause_REDUCTION_CAUSE_CLOSED
-	case charge == nil || amount+1 < steadyPayRatio*bestAmount:
-		return apiv1.ReductionCause_REDUCTION_CAUSE_POSITION_LOST
-	default:
-		return apiv1.ReductionCause_REDUCTION_CAUSE_LOWER_PAY
+	if previous.Payment.GetCauses().GetBackPaidMs() > 0 {
+		others.Cause = apiv1.ReductionCause_REDUCTION_CAUSE_BACK_PAY
 	}
-}
-
-func explainReduction(reduction *apiv1.PayReduction) string {
-	if reduction.StreamId == 0 {
-		return fmt.Sprintf("%d less from %d more streams", reduction.Amount, reduction.StreamCount)
+	if others.Amount > uint64(others.StreamCount) { // Rounding moves one unit between the relays of a stream.
+		return append(reductions, others)
 	}
-	return fmt.Sprintf("%d less than in the previous epoch from stream %q, %s", reduction.Amount, reduction.StreamName, map[apiv1.ReductionCause]string{
-		apiv1.ReductionCause_REDUCTION_CAUSE_CLOSED:        "which closed",
-		apiv1.ReductionCause_REDUCTION_CAUSE_UNDERFUNDED:   "whose deposit ran out",
-		apiv1.ReductionCause_REDUCTION_CAUSE_LOWER_PAY:     "which lowered the pay of a position",
-		apiv1.ReductionCause_REDUCTION_CAUSE_POSITION_LOST: "in which the relay lost its position",
-	}[reduction.Cause])
+	return reductions
 }

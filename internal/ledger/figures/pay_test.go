@@ -70,7 +70,7 @@ func (n network) explainEpochs() (reasons [][]string) {
 		}
 		earnings = append(earnings, earning)
 	}
-	figures.AddReductions(earnings, 0, epochLength.Milliseconds(), settledHistory{n})
+	figures.AddInferredReductions(earnings, 0, epochLength.Milliseconds(), settledHistory{n})
 	for _, earning := range earnings {
 		reasons = append(reasons, figures.ExplainEarning(earning))
 	}
@@ -126,7 +126,7 @@ func TestPayThatMovesBetweenEpochsIsNoReduction(t *testing.T) {
 		return &apiv1.Earning{StreamIds: []uint32{1}, StreamAmounts: []uint64{amount}, Payment: payment}
 	}
 	earnings := []*apiv1.Earning{newEarning(400, nil), newEarning(300, &apiv1.Payment{UndecidedMs: 1000}), newEarning(500, nil), newEarning(400, nil)}
-	figures.AddReductions(earnings, 0, 4000, settledHistory{newNetwork(t, 4, 900)})
+	figures.AddInferredReductions(earnings, 0, 4000, settledHistory{newNetwork(t, 4, 900)})
 	for _, earning := range earnings {
 		require.Empty(t, earning.Reductions)
 	}

@@ -1,9 +1,6 @@
 package figures
 
 import (
-	"fmt"
-	"time"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state"
@@ -63,40 +60,3 @@ func MarkEjection(earnings []*apiv1.Earning, ejection *apiv1.Case, calendar Cale
 		}
 	}
 }
-
-// ExplainEarning returns a phrase for each reason why the epoch paid the relay less than its positions offer.
-func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
-	addReason := func(applies bool, format string, arguments ...any) {
-		if applies {
-			reasons = append(reasons, fmt.Sprintf(format, arguments...))
-		}
-	}
-	addReason(earning.EjectionVerdict == apiv1.Verdict_VERDICT_EJECTED, "ejected in this epoch")
-	addReason(earning.EjectionVerdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, "ejected and slashed in this epoch, so its pay stayed in the streams' deposits")
-	addReason(earning.IsAfterEjection, "ejected in an earlier epoch")
-	unpaidMs := earning.Payment.GetUnpaidMs()
-	addReason(unpaidMs > 0, "without keepalives, suspended or in maintenance for %v", convertMs(unpaidMs))
-	carriedMs := earning.Payment.GetCarriedUnpaidMs()
-	addReason(carriedMs > 0, "without keepalives for %v before this epoch, which no earlier unpaid time includes", convertMs(carriedMs))
-	addReason(carriedMs < 0, "includes the pay for %v that an earlier epoch listed as unpaid", convertMs(-carriedMs))
-	undecidedMs := earning.Payment.GetUndecidedMs()
-	addReason(undecidedMs > 0, "keepalive overdue for %v, which a later epoch pays or leaves unpaid", convertMs(undecidedMs))
-	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))
-	for _, reduction := range earning.Reductions {
-		reasons = append(reasons, explainReduction(reduction))
-	}
-	addReason(earning.UnderfundedStreamCount > 0, "%d of %d streams underfunded", earning.UnderfundedStreamCount, earning.PayingStreamCount)
-	addReason(earning.Abridged, "settlement too large to list the relay's streams")
-	addReason(earning.Payment.GetAmount() == 0 && len(reasons) == 0, "no paid position")
-	for _, deduction := range earning.Deductions {
-		amount, count := deduction.Amount, deduction.Claim.GetReceiptCount()
-		addReason(deduction.SponsorId == 0, "%d deducted for downtime in case %d", amount, deduction.CaseId)
-		addReason(deduction.Cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, "%d withheld by sponsor %d on %d receipts", amount, deduction.SponsorId, count)
-		addReason(deduction.Cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS, "%d withheld by sponsor %d on %d path faults", amount, deduction.SponsorId, count)
-	}
-	addReason(earning.CourtLevy > 0, "%d levied for jurors' fees", earning.CourtLevy)
-	addReason(earning.ForfeitedAmount > 0, "%d forfeited by the ejection", earning.ForfeitedAmount)
-	return reasons
-}
-
-func convertMs(durationMs int64) time.Duration { return time.Duration(durationMs) * time.Millisecond }

@@ -49,10 +49,16 @@ func (s *service) addReductions(events *archive.Archive, relays []*apiv1.Relay, 
 	if earlier.FirstEpoch < first {
 		preceding, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relays...)
 	}
+	var rulesVersion uint32
+	s.ledger.read(func(ledger *state.State) { rulesVersion = ledger.GetRulesVersion() })
 	precedingCount, epochCount := len(preceding)/len(relays), len(earnings)/len(relays)
 	for index := range relays {
 		own := slices.Concat(preceding[index*precedingCount:][:precedingCount], earnings[index*epochCount:][:epochCount])
-		figures.AddReductions(own, precedingCount, s.getCalendar().EpochMs, history)
+		if rulesVersion >= figures.HistoryOnlyRulesVersion {
+			figures.AddReductions(own, precedingCount, history)
+		} else {
+			figures.AddInferredReductions(own, precedingCount, s.getCalendar().EpochMs, history)
+		}
 	}
 	return history.err
 }

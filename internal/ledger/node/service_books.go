@@ -193,12 +193,21 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 	}
 	for _, earning := range earnings {
 		if !request.IncludeStreams {
-			earning.StreamIds, earning.StreamAmounts = nil, nil
+			earning.StreamIds, earning.StreamAmounts, earning.StreamChanges = nil, nil, nil
 		} else if request.IncludeStreamNames && err == nil {
-			earning.StreamNames, err = s.getStreamNames(ctx, earning.StreamIds)
+			err = s.addStreamNames(ctx, earning)
 		}
 	}
 	return &apiv1.ListEarningsResponse{Earnings: earnings, NextPageToken: nextToken}, err
+}
+
+func (s *service) addStreamNames(ctx context.Context, earning *apiv1.Earning) error {
+	names, err := s.getStreamNames(ctx, slices.Concat(earning.StreamIds, getRecords(earning.StreamChanges, (*apiv1.PayReduction).GetStreamId)))
+	earning.StreamNames, names = names[:len(earning.StreamIds)], names[len(earning.StreamIds):]
+	for index, change := range earning.StreamChanges {
+		change.StreamName = names[index]
+	}
+	return err
 }
 
 func (s *service) ListRelayQuality(ctx context.Context, request *apiv1.ListRelayQualityRequest) (*apiv1.ListRelayQualityResponse, error) {

@@ -90,6 +90,9 @@ func abridgeSettlements(events []*apiv1.Event, maxBytes int) {
 			for _, charge := range settlement.GetCharges() {
 				settlement.Abridged, charge.RelayIds, charge.RelayAmounts, charge.UnpaidRelayIds = true, nil, nil, nil
 			}
+			if settlement.GetAbridged() {
+				settlement.StreamChanges = nil
+			}
 			if settlement != nil && !keepsCharges {
 				settlement.Charges = nil
 			}

@@ -115,6 +115,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 			})
 		}
 	}
+	s.pay.RecordCauses(settlement)
 	s.deductFromLatePay(builder.latePays)
 	s.levyCourtDeficit(settlement.Payments)
 	return settlement

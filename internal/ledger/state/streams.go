@@ -182,6 +182,11 @@ func (s *State) stopStream(closed *stream) {
 	if s.rules.version >= RemovalRulesVersion {
 		closed.ClosedAtMs = s.header.TimeMs
 	}
+	if s.rules.version >= 5 {
+		for _, reservation := range closed.Reservations {
+			closed.LastReservedRelayIds = append(closed.LastReservedRelayIds, reservation.RelayId)
+		}
+	}
 	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
 	s.setTraffic(closed, record.MessagesPerEpoch, nil)

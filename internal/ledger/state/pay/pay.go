@@ -45,6 +45,8 @@ type Rules interface {
 	MeasureEpoch() MeasureService
 	// ListReserves returns, for each stream, the most that later settlements can charge it.
 	ListReserves(closed []*statepb.StreamState) []uint64
+	// RecordCauses adds Payment.causes and stream_changes to a settlement that has its payments and charges.
+	RecordCauses(settlement *apiv1.Settlement)
 	StartEpoch()
 	StartStreamEpoch(served *statepb.StreamState)
 

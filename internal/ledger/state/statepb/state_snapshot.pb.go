@@ -1826,9 +1826,11 @@ type StreamState struct {
 	Tenures         []*Tenure          `protobuf:"bytes,100,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	ReportedService []*ReportedService `protobuf:"bytes,101,rep,name=reported_service,json=reportedService,proto3" json:"reported_service,omitempty"`
 	// Rules 4.
-	ClosedAtMs    int64 `protobuf:"varint,102,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedAtMs int64 `protobuf:"varint,102,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
+	// Rules 5. The relays that had a reservation at the closure.
+	LastReservedRelayIds []uint32 `protobuf:"varint,140,rep,packed,name=last_reserved_relay_ids,json=lastReservedRelayIds,proto3" json:"last_reserved_relay_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -2055,6 +2057,13 @@ func (x *StreamState) GetClosedAtMs() int64 {
 		return x.ClosedAtMs
 	}
 	return 0
+}
+
+func (x *StreamState) GetLastReservedRelayIds() []uint32 {
+	if x != nil {
+		return x.LastReservedRelayIds
+	}
+	return nil
 }
 
 // Tenure is the ended time for which a relay held a position at one price. times is a timeset.Set.
@@ -3153,7 +3162,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\x90\v\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xc8\v\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -3185,7 +3194,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\atenures\x18d \x03(\v2\x15.streamjury.v1.TenureR\atenures\x12I\n" +
 	"\x10reported_service\x18e \x03(\v2\x1e.streamjury.v1.ReportedServiceR\x0freportedService\x12 \n" +
 	"\fclosed_at_ms\x18f \x01(\x03R\n" +
-	"closedAtMsJ\x04\b\r\x10\x0e\"e\n" +
+	"closedAtMs\x126\n" +
+	"\x17last_reserved_relay_ids\x18\x8c\x01 \x03(\rR\x14lastReservedRelayIdsJ\x04\b\r\x10\x0e\"e\n" +
 	"\x06Tenure\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05times\x18\x02 \x03(\x03R\x05times\x12*\n" +

@@ -184,3 +184,5 @@ func (s *Rules) CheckInvariants() error {
 	}
 	return nil
 }
+
+func (*Rules) RecordCauses(*apiv1.Settlement) {}
