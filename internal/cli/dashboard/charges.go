@@ -31,13 +31,8 @@ func (s *server) queryChargePage(ctx context.Context, sponsorID uint32, epoch ui
 		return chargePage{}, err
 	}
 	request := &apiv1.ListStatementLinesRequest{SponsorId: sponsorID, Epochs: getEpochsEndingAt(epoch, 1)}
-	for columns, err := range client.IteratePages(ctx, s.client.ListStatementColumns, request) {
-		if err != nil {
-			return chargePage{}, err
-		}
-		listed.TotalCount += len(columns.Epochs)
-	}
-	return listed, nil
+	listed.TotalCount, err = countRows(client.IteratePages(ctx, s.client.ListStatementColumns, request), (*apiv1.StatementColumns).GetEpochs)
+	return listed, err
 }
 
 // settledEpoch is the epoch of a page. Older and Newer are 0 when that epoch is not settled.

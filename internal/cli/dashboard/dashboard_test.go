@@ -86,6 +86,8 @@ func TestPages(t *testing.T) {
 		url := fmt.Sprint(f.url, "/settlements/", settlement.Epoch)
 		requirePage(t, url, http.StatusOK, "10 of 120 streams are shown.")
 		requirePage(t, url+"/streams?sponsor=1", http.StatusOK, "50 of 120 streams are shown.")
+		requirePage(t, fmt.Sprint(f.url, "/quality?assessment=failing&page=60&epoch=", f.disputedEpoch), http.StatusOK, "0 of 1 relays are shown.")
+		requirePage(t, f.url+"/sponsors?page=2", http.StatusOK, "1 of 2 sponsors are shown.")
 		requirePage(t, f.url+"/sponsors/1", http.StatusOK, "10 of 120 streams are shown.")
 		require.NotContains(t, requirePage(t, url+"/streams?sponsor=2", http.StatusOK), "are shown")
 	})

@@ -10,12 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
 type qualityData struct {
 	*apiv1.ListRelayQualityResponse
-	Epoch uint64
+	Epoch      uint64
+	TotalCount int
 	// OlderEpoch and NewerEpoch are empty when that epoch is not settled.
 	OlderEpoch, NewerEpoch string
 	AcceptsReports         bool
@@ -34,6 +37,9 @@ func (s *server) loadQuality(ctx context.Context, request *http.Request, network
 	}
 	response, err := s.client.ListRelayQuality(ctx, filter)
 	data := &qualityData{ListRelayQualityResponse: response, Epoch: epoch, AcceptsReports: epoch+rules.ReportEpochs > settledEpoch}
+	if filter.Page = (&apiv1.Page{Size: rpc.MaxPageSize}); err == nil {
+		data.TotalCount, err = countRows(client.IteratePages(ctx, s.client.ListRelayQuality, filter), (*apiv1.ListRelayQualityResponse).GetQualities)
+	}
 	if epoch > 1 {
 		data.OlderEpoch = strconv.FormatUint(epoch-1, 10)
 	}

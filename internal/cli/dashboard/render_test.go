@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 var testRenderer = newRenderer(&apiv1.Genesis{Parameters: genesis.NewParameters(10 * time.Minute)})
@@ -124,4 +126,17 @@ func TestReasonGroupsDigitsAndKeepsTheName(t *testing.T) {
 	body, err := testRenderer.renderPage(page{Template: "relay_epochs", Data: &relayEpochsData{relayHistory: history}}, &url.URL{})
 	require.NoError(t, err)
 	require.Contains(t, string(body), "12,500 less than in the previous epoch from stream “\u2068"+reduction.StreamName+"\u2069”, which closed")
+}
+
+func TestCutListOfVerdictsStatesItsTotal(t *testing.T) {
+	// A node leaves total_count out of a page of closed cases.
+	cases := &apiv1.ListCasesResponse{Cases: []*apiv1.Case{{Id: 2, Verdict: apiv1.Verdict_VERDICT_ACQUITTED}}, NextPageToken: "1"}
+	body, err := testRenderer.renderPage(page{Template: "cases", Data: cases}, &url.URL{RawQuery: "status=closed"})
+	require.NoError(t, err)
+	require.Contains(t, string(body), `class="legend subset"`)
+	var violation error
+	if !strings.Contains(string(body), "1 of 2 cases are shown") {
+		violation = errors.New("the list states no total")
+	}
+	expectedfailure.Require(t, "verdict-lists-state-no-total", violation, "states no total")
 }

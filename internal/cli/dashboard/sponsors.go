@@ -7,14 +7,26 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
+type sponsorsData struct {
+	*apiv1.ListSponsorsResponse
+	TotalCount int
+}
+
 func (s *server) loadSponsors(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	sponsors, err := s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: p.parsePage()})
-	return page{Template: "sponsors", Title: "Sponsors", Section: "/sponsors", Data: sponsors}, err
+	data := &sponsorsData{ListSponsorsResponse: sponsors}
+	if err == nil {
+		pages := client.IteratePages(ctx, s.client.ListSponsors, &apiv1.ListSponsorsRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}})
+		data.TotalCount, err = countRows(pages, (*apiv1.ListSponsorsResponse).GetSponsors)
+	}
+	return page{Template: "sponsors", Title: "Sponsors", Section: "/sponsors", Data: data}, err
 }
 
 type sponsorData struct {

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"iter"
 	"strconv"
 	"strings"
 
@@ -115,3 +116,14 @@ func cutPage[Row any](rows []Row, firstIndex int) (_ []Row, nextPageToken string
 }
 
 func getPreview[Row any](rows []Row) []Row { return rows[:min(len(rows), previewSize)] }
+
+// countRows reads every page of a list that has no total_count.
+func countRows[Page, Row any](pages iter.Seq2[Page, error], getRows func(Page) []Row) (rowCount int, _ error) {
+	for listed, err := range pages {
+		if err != nil {
+			return 0, err
+		}
+		rowCount += len(getRows(listed))
+	}
+	return rowCount, nil
+}

@@ -112,8 +112,13 @@ func TestReasonsAreThoseThatSettlementsRecord(t *testing.T) {
 		"silence": {ampleFunding, func(n explainedNetwork) { n.stopRelay(2 * time.Minute) }, []string{
 			"without keepalives for 1m30s; 1080 less from 2 streams", "", "", "",
 		}},
-		"suspension": {ampleFunding, func(n explainedNetwork) { n.stopRelay(reasonEpochLength * 3 / 2) }, []string{
-			"without keepalives for 7m10s; 5160 less from 2 streams", "X", "", "",
+		"suspension": {ampleFunding, func(n explainedNetwork) {
+			n.Silent[1] = true
+			n.AdvanceTime(time.Minute)
+			n.JoinRelays(1, 10_000) // Only a relay with substitutes is suspended.
+			n.stopRelay(14 * time.Minute)
+		}, []string{
+			"without keepalives for 7m10s; 5160 less from 2 streams", "without keepalives for 2m32s; suspended for 4m48s; 264 less from 2 streams", "", "",
 		}},
 		"outage of the ledger": {ampleFunding, func(n explainedNetwork) { n.reportOutage(7 * time.Minute) }, []string{
 			"ledger down for 7m0s; 4680 less from 2 streams",

@@ -118,7 +118,7 @@ func TestLostPositionsAreNamedUpToThree(t *testing.T) {
 	reasons := n.explainEpochs()[3]
 	require.Len(t, reasons, 4)
 	require.Regexp(t, `^\d+ less than in the previous epoch from stream ".", in which the relay lost its position$`, reasons[0])
-	require.Regexp(t, `^\d+ less from 2 more streams$`, reasons[3])
+	require.Regexp(t, `^\d+ less than in the previous epoch from 2 other streams$`, reasons[3])
 }
 
 func TestPayThatMovesBetweenEpochsIsNoReduction(t *testing.T) {

@@ -360,7 +360,7 @@ func TestPaymentListsTheTimeAfterTheLastSightingAsUndecided(t *testing.T) {
 	runOutage(network, epochLength, 2)
 	first, second := network.ListSettlements()[0], network.ListSettlements()[1]
 	require.True(t, getPayment(first, 1).EqualVT(&apiv1.Payment{RelayId: 1, Amount: 590, UndecidedMs: 10_000}))
-	require.True(t, getPayment(second, 1).EqualVT(&apiv1.Payment{RelayId: 1, Amount: 610}))
+	require.True(t, getPayment(second, 1).EqualVT(&apiv1.Payment{RelayId: 1, Amount: 610, Causes: &apiv1.PaymentCauses{BackPaidMs: 10_000}}))
 	require.Equal(t, []int64{600_000, 10_000}, []int64{getPayment(second, 2).UnpaidMs, getPayment(second, 2).CarriedUnpaidMs})
 	require.EqualValues(t, 10_000, second.Charges[0].CarriedServiceMs)
 }
