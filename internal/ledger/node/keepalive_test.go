@@ -185,7 +185,7 @@ func TestWrongClockOfANodeWithoutAMajorityMovesNoSighting(t *testing.T) {
 	for name, test := range map[string]struct {
 		offset   time.Duration
 		restarts bool
-	}{"restart ahead": {5 * time.Second, true}, "step ahead": {5 * time.Second, false}} {
+	}{"restart ahead": {5 * time.Second, true}, "restart behind": {-5 * time.Second, true}, "step ahead": {5 * time.Second, false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var offsets [4]atomic.Int64

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** `TestWrongClockOfANodeWithoutAMajorityMovesNoSighting` in internal/ledger/node, with a restart 5 s behind. One run under load dated the sighting 5 s early. That case depends on timing, and was removed.
+**Found by** `TestWrongClockOfANodeWithoutAMajorityMovesNoSighting` in internal/ledger/node, with a restart 5 s behind. One run under load dated the sighting 5 s early.
 
 **Cause.** `findSlot` in internal/ledger/node dates the waiting keepalives back from the first estimate of the next seal. With a bare majority of restarted nodes that is the slowest clock.
 A later member's clock corrects the estimate, but not those dates. Before [the fix for fast clocks](restarted-node-dates-sightings-ahead.md) only the node's own slow clock had this effect. Now a peer's can too.
