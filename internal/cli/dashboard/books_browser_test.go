@@ -85,7 +85,12 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 			}
 		}
 		var paidRows [][]string
-		for _, row := range readRows(ctx, t, "#streams") {
+		streamRows := readRows(ctx, t, "#streams")
+		for evaluateText(ctx, t, `document.querySelector('[aria-label="Pages"] a:last-child')?.text`) == "Next page" {
+			clickLink(`[aria-label="Pages"] a:last-child`)
+			streamRows = append(streamRows, readRows(ctx, t, "#streams")...)
+		}
+		for _, row := range streamRows {
 			if row[1] != "0" { // The page also lists a stream whose deposit is empty.
 				paidRows = append(paidRows, row[:2])
 			}
@@ -100,10 +105,20 @@ func TestBooksInBrowserEqualTheCommands(t *testing.T) {
 	})
 
 	t.Run("a relay's page names a closed stream, and dates the held pay", func(t *testing.T) {
+		// Reasons name the three largest reductions, so the stream must pay more than any other that its relays may lose.
+		f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.TopUpStream{StreamId: 1, Amount: 1_000_000_000}))
+		f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 1, PayPerEpoch: new(uint64(1_000_000))}}}))
+		f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 2))
+		statement, err := f.Client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: 1})
+		require.NoError(t, err)
+		f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: 1}))
 		stream, err := f.Client.GetStream(ctx, 1)
 		require.NoError(t, err)
-		relayID := stream.RelayIds[0]
-		f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: 1}))
+		index := slices.IndexFunc(stream.LastRoute.GetRelays(), func(relay *apiv1.RelayEndpoint) bool {
+			return slices.Contains(statement.Lines[len(statement.Lines)-1].Charge.RelayIds, relay.RelayId)
+		})
+		require.GreaterOrEqual(t, index, 0, "the stream's last relays include none that it has paid")
+		relayID := stream.LastRoute.Relays[index].RelayId
 		f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 2))
 		var shown commandRow
 		var pageReleases, commandReleases [][]string
