@@ -17,3 +17,5 @@ The conversion dropped the excuse and listed no outage. It also never settled th
 
 **Test.** `TestLedgerOutageAtTheActivationIsNoRelaysUnpaidTime` in internal/ledger/state varies the outage's start and length, and the relays' delay in reconnecting.
 On a finer grid of 552 cases, the earlier code listed unpaid time or paid too little in over 60, and the fix does in none.
+
+**Rules 5.** The conversion that ends at rules 4 is released, so the fix applies to an activation of rules 5 from rules 3 or earlier.
