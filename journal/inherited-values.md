@@ -11,7 +11,7 @@ The search (internal/stream/publishercore/inheritance.go and fetch.go) is in the
 
 | Question | Rule |
 |---|---|
-| Is this batch the highest? | It reaches the recorded end. Or a majority that was not empty, and now follows the new run, has none above it. Or no relay has, and it reaches *previous*. |
+| Is this batch the highest? | It reaches the recorded end. Or a majority that was not empty, and now follows the new run, has none above it. Or no relay has, and it reaches *previous* or most have had an earlier run. |
 | Which relay was not empty? | One that shows another run's proof, or states `has_earlier_run` in its first answer. |
 | Is an omission harmless? | Only at the end of a run, and only if such a majority lacks it. |
 | When are all values repeated? | When *previous* does not lead to exactly their batches, and in each later generation. |
@@ -42,6 +42,8 @@ The first version passed four reproductions, and failed 21 of 300 histories of t
 | A relay that was reached late looked empty, because its peers had given it the new run | `has_earlier_run` |
 | A restarted relay refilled from an outdated one, and became a witness | Read that field only in the first answer |
 | One relay had a batch that *previous* bypasses | Repeat unless the chain names exactly the batches |
+| An idle successor left values above its *previous* on two relays (3 in 20,000) | Repeat those without a message |
+| A publisher that reached a new stream's relays while they were empty had no witness | Once all have answered, a later `has_earlier_run` counts |
 
 ## Limits
 

@@ -48,6 +48,8 @@ type valueSource struct {
 	// head is the relay's unsigned statement, which costs at most a fetch if it is false.
 	head                        protocol.Sequence
 	hasEarlierFrame, isRefusing bool
+	// hasEarlierRun includes what a relay that was empty has had since, perhaps from an outdated peer.
+	hasEarlierRun bool
 	// mayHaveRestarted is true from a new connection to its first Ack.
 	mayHaveRestarted bool
 	// answered has the ranges of which the relay has sent all that it retains.
@@ -60,9 +62,10 @@ type valueSource struct {
 // recordAck follows recordRelayRun.
 func (v *valueSource) recordAck(feed *feed, state *apiv1.StreamAck) {
 	if v.mayHaveRestarted {
-		v.mayHaveRestarted, v.hasEarlierFrame, v.answered = false, state.GetHasEarlierRun(), nil
+		v.mayHaveRestarted, v.hasEarlierFrame, v.hasEarlierRun, v.answered = false, state.GetHasEarlierRun(), false, nil
 	}
 	v.head, v.hasEarlierFrame = protocol.Sequence(state.GetHead()), v.hasEarlierFrame || feed.proof.RunID != 0
+	v.hasEarlierRun = v.hasEarlierRun || state.GetHasEarlierRun()
 }
 
 // findUnanswered returns the part of missing that the relay may still supply.

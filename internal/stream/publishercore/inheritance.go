@@ -128,7 +128,8 @@ func (s *Stream) isTopProven() bool {
 		return true
 	}
 	answerCount, witnessCount := s.countAnswers(Range{head, s.getInheritedEnd()})
-	return witnessCount >= s.getMajority() || answerCount == len(s.feeds) && head >= s.inheritance.previous
+	return witnessCount >= s.getMajority() || answerCount == len(s.feeds) &&
+		(head >= s.inheritance.previous || s.countFeeds(func(feed *feed) bool { return feed.source.hasEarlierRun }) >= s.getMajority())
 }
 
 // findOmission returns the highest range of top's suffix that has not been fetched, so that no relay can hide a later value behind
@@ -242,6 +243,9 @@ func (s *Stream) endInheritance(now time.Time) {
 		}
 	}
 	s.inheritance, s.actions.HasProgress = nil, true
+	if i.mergesAfter == 0 && i.top.GetHead() > i.previous && s.values.size > 0 {
+		s.repeatAllValues(now) // No relay fetches batches above Previous, so few may have them.
+	}
 }
 
 // isLinked reports whether the Previous of each frame, from the run's first, names exactly the batches above after.

@@ -208,3 +208,16 @@ func TestRunThatIsSupersededBeforeItSignsRecordsThatItHasStopped(t *testing.T) {
 	winner.publishConfirmed("a")
 	w.waitUntil(func() bool { return !w.getLatest(0).IsOverlapping })
 }
+
+func TestIdleSuccessorRepeatsValuesThatItsPreviousOmits(t *testing.T) {
+	w := newWorld(t)
+	first := w.startRetainingPublisher()
+	first.disconnectRelays(0)
+	first.retainValue("a", "2")
+	first.crash()
+	p := w.addPublisher(nil, 0)
+	w.waitUntil(func() bool { return p.phase == phaseRunning })
+	p.connectRelays(1, 2, 3, 4)
+	w.advanceTime(time.Second)
+	p.requireValues(map[string]string{"a": "2", "b": "1"})
+}

@@ -89,7 +89,7 @@ func (v *lastValues) sealBatch(after protocol.Sequence, networkTime time.Time) p
 			origin.PublishedAtMicros = networkTime.UnixMicro()
 		}
 	}
-	// Only repeatLostValues moves every value above the last message. The suffix keeps that for as long as its hours allow.
+	// Only repeatAllValues moves every value above the last message. The suffix keeps that for as long as its hours allow.
 	if last := v.lastMessage; last.sequence != 0 && !last.isRetained && last.hour+1 >= payloadkey.GetHour(networkTime) {
 		return min(v.getOldest().position, last.sequence) - 1
 	}
@@ -129,10 +129,14 @@ func (s *Stream) repeatLostValues(now time.Time) {
 			(position <= s.confirmation.confirmed || position < s.run.firstGeneration.GetFirstSequence()) && len(s.history.listRange(s.getReplayStart(), feed.gapEnd)) == 0
 	}
 	if s.countFeeds(lacksValue) >= s.getMajority() {
-		s.values.markOverdue()
-		s.repeatValues(now, s.config.GetNetworkTime(), 0)
-		s.SealBatch(now)
+		s.repeatAllValues(now)
 	}
+}
+
+func (s *Stream) repeatAllValues(now time.Time) {
+	s.values.markOverdue()
+	s.repeatValues(now, s.config.GetNetworkTime(), 0)
+	s.SealBatch(now)
 }
 
 // repeatValues spreads the due repeats over the messages, about byteCount for each. It sends all values that would otherwise
