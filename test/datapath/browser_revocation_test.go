@@ -26,11 +26,12 @@ func TestBrowserOfARevokedAccountIsDenied(t *testing.T) {
 func TestBrowserOfARevokedAccountGetsNoMessageWhileNoIssuerRuns(t *testing.T) {
 	p := openBrowserPage(startNetwork(t, longEpochOptions))
 	p.startReading(browserOptions{"token": p.newToken(issuer.Claims{Subject: "alice"})})
+	p.requirePayloads(p.publishToAllRelays(1, 8))
 	other := p.subscribeWith(p.newAccountRequest("bob"))
 	p.stopIssuers()
 
 	p.runSponsorCommand("revoke", "alice")
-	p.waitUntil("subscription.status.state !== 'live'")
+	p.waitUntil("subscription.status.state === 'unreachable'")
 	p.exchangeMessages(other, 3)
 	p.startIssuers(0)
 	p.waitUntil("window.endReason?.startsWith('denied')")

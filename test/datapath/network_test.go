@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 	"github.com/streamjury/streamjury/publisher"
@@ -85,7 +87,31 @@ func startNetwork(t *testing.T, options networkOptions) *testNetwork {
 func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 	n := newIdleNetwork(t, options)
 	n.openPublisher()
+	n.waitForRegisteredRun()
 	return n
+}
+
+// waitForRegisteredRun returns once a relay has shown a frame that is not provisional. A publisher starts in the background, and
+// provisionally if the ledger stalls, which rightly gives each subscription until then a possible gap.
+func (n *testNetwork) waitForRegisteredRun() {
+	var isRegistered atomic.Bool
+	n.setFilters(func(frame wire.Frame) []byte {
+		header, _ := frame.DecodeHeader() // An unsigned frame has the zero Header, as has an empty proof.
+		if ack := new(apiv1.SubscribeAck); frame.Type() == wire.TypeSubscribeAck && frame.DecodeControl(ack) == nil {
+			header, _ = wire.HeadProof(ack.GetHeadProof()).DecodeHeader()
+		}
+		isRegistered.CompareAndSwap(false, header.RunID != 0 && !header.IsProvisional)
+		return frame
+	})
+	defer n.setFilters(nil)
+	request := n.newAccountRequest("observer")
+	request.DisableReceipts = true
+	observer := n.subscribeWith(request)
+	n.ledger.WaitUntil("the run is registered", isRegistered.Load)
+	observer.Close()
+	for _, running := range n.relays {
+		n.ledger.WaitUntil("the observer has left", func() bool { return running.server.GetStatistics().SubscriptionCount == 0 })
+	}
 }
 
 // newIdleNetwork has a stream that has had no publisher.

@@ -75,7 +75,7 @@ func TestRelaysCloseARevokedAccountWhileNoIssuerRuns(t *testing.T) {
 	n.stopIssuers()
 
 	n.runSponsorCommand("revoke", "alice")
-	n.ledger.WaitUntil("the revoked account has no primary", func() bool { return revoked.GetStatus().State != subscriber.StateLive })
+	n.waitForState(revoked, subscriber.StateUnreachable)
 	n.exchangeMessages(other, 3)
 	n.startIssuers(0)
 	_, err = revoked.Next(n.ledger.NewContext())
