@@ -29,6 +29,8 @@ const (
 	retryInterval = time.Second
 	// failureLifetime is how long a failure lowers an issuer's rank.
 	failureLifetime = time.Minute
+	// minSilentDuration is the wait after which a request that its caller abandons lowers the issuer's rank too.
+	minSilentDuration = tlsDelay
 )
 
 // Issuer locates and authenticates one issuer.
@@ -90,7 +92,10 @@ func Call[Request, Response any](ctx context.Context, pool *Pool, issuer Issuer,
 ) (response *Response, err error) {
 	connection := pool.getConnection(issuer)
 	err = connection.runRequest(ctx, pool.budget, func() error { return pool.checkRetryDelay(issuer) }, func(ctx context.Context) (err error) {
-		response, err = method(connection.client, ctx, request)
+		sentAt := time.Now()
+		if response, err = method(connection.client, ctx, request); err != nil && ctx.Err() != nil && time.Since(sentAt) >= minSilentDuration {
+			pool.failureTimes.Add(issuer.Address, time.Now())
+		}
 		if refusal := overload.FindRefusal(err); refusal != nil && pool.budget != nil && refusal.RetryDelay > pool.getRetryDelay(issuer) {
 			pool.retryTimes.Add(issuer.getSponsor(), time.Now().Add(refusal.RetryDelay))
 			pool.failureTimes.Add(issuer.Address, time.Now())

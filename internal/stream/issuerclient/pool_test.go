@@ -123,6 +123,24 @@ func TestQueueNoticeExtendsTheTimeout(t *testing.T) {
 	})
 }
 
+func TestSilentIssuerLosesItsRankBeforeItsTimeout(t *testing.T) {
+	for timeout, expected := range map[time.Duration]string{minSilentDuration / 2: "silent:1", requestTimeout / 2: "other:1"} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(nil)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			for _, address := range []string{"silent:1", "other:1"} { // The second has no time left, and so no failure.
+				_, err := Call(ctx, pool, Issuer{Address: address}, func(_ apiv1connect.IssuerServiceClient, ctx context.Context, _ *int) (*int, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}, nil)
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+			}
+			require.Equal(t, expected, pool.rankAddresses([]string{"silent:1", "other:1"}, "other:1")[0])
+		})
+	}
+}
+
 func TestDeferredAddressPrecedesOnlyTheFailedOnes(t *testing.T) {
 	pool := NewPool(nil)
 	pool.failureTimes.Add("failed:1", time.Now())
