@@ -24,6 +24,8 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
+	// queueProgressAt is when a queue of handshakes last advanced toward one of the dials.
+	queueProgressAt time.Time
 	// hedgeAt is the time before which no dial is overdue.
 	hedgeAt time.Time
 	// head is the stream's when StartLatest or StartAfter started.
@@ -34,6 +36,8 @@ type startState struct {
 
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	switch link := relay.link; {
+	case event.Kind == LinkQueued, event.Kind == LinkDequeued:
+		s.start.queueProgressAt = s.now
 	case s.config.Mode.Start == StartAfter:
 		s.considerResumption(event)
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
@@ -109,6 +113,10 @@ func (s *Subscription) resetStart() {
 
 func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
 
+func (s *Subscription) isSecondAckOverdue() bool {
+	return s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) && s.pollDeadline(s.start.queueProgressAt.Add(secondAckTimeout))
+}
+
 func (s *Subscription) maintainStart() {
 	if s.start.hedgeAt.IsZero() && s.config.Mode.Start != StartAfter {
 		s.start.hedgeAt = s.now.Add(firstAckTimeout)
@@ -121,13 +129,13 @@ func (s *Subscription) maintainStart() {
 		return
 	}
 	if s.config.Mode.Start == StartAfter {
-		if s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
+		if s.isSecondAckOverdue() {
 			s.fixStart(s.config.Mode.After, wire.Header{})
 		}
 		return
 	}
 	if s.config.Mode.Start == StartLatest {
-		if (s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs() && s.hasLatestProof()) && !s.mayHaveOutdatedKey() {
+		if (s.isSecondAckOverdue() || !s.requestMajorityProofs() && s.hasLatestProof()) && !s.mayHaveOutdatedKey() {
 			s.startAtLatest()
 		}
 		return
@@ -144,7 +152,7 @@ func (s *Subscription) maintainStart() {
 	if !s.start.best.hasCurrentProof() {
 		hasAnswer = !slices.ContainsFunc(s.relays, func(relay *relayState) bool { return !relay.hasNoProof && relay.failureCount == 0 })
 	}
-	if hasAnswer || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
+	if hasAnswer || s.isSecondAckOverdue() {
 		if !s.mayHaveOutdatedKey() {
 			s.startAtBestProof()
 		}

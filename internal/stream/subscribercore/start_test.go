@@ -212,6 +212,22 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, m.listActions(ActionStart), 1)
 			require.Len(t, m.listActions(ActionDial), 1)
 		},
+		"latest_waits_for_its_queued_dials": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays[1:] {
+				relay.handshakeDelay = 2 * secondAckTimeout
+			}
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			for range 2*secondAckTimeout/minResponseTimeout - 1 {
+				m.advance(minResponseTimeout)
+				m.step(Event{Kind: EventLink, Relay: m.relays[1].id, Link: LinkEvent{Kind: LinkQueued}})
+			}
+			m.step(Event{Kind: EventLink, Relay: m.relays[1].id, Link: LinkEvent{Kind: LinkDequeued}})
+			m.advance(deadline)
+			require.Len(t, m.listActions(ActionStart), 1)
+			m.requireNoGap()
+		},
 		"latest_of_a_minority_begins_with_a_gap": func(t *testing.T, m *model) {
 			m.publishBatches(1, time.Second)
 			m.stopPublisher(false)

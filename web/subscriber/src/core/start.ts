@@ -1,5 +1,5 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
-import { distantFuture, getHeartbeatInterval, type Time } from "../time.js";
+import { distantFuture, distantPast, getHeartbeatInterval, type Time } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter, provesEarlierThan } from "../wire/header.js";
 import { getFirstSequence, getGeneration, getHigher, getLastSequence, getMaxGeneration, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
@@ -23,6 +23,8 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
+  /** When a queue of handshakes last advanced toward one of the dials. */
+  queueProgressAt = distantPast;
   /** The time before which no dial is overdue. */
   hedgeAt: Time | undefined;
   /** The stream's head when Start.LATEST or Start.AFTER started. */
@@ -38,7 +40,9 @@ export class StartState {
 export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent): void {
   const { mode } = core.config;
   const { link } = relay;
-  if (mode.start === Start.AFTER) {
+  if (event.kind === LinkEventKind.Queued || event.kind === LinkEventKind.Dequeued) {
+    core.start.queueProgressAt = core.now;
+  } else if (mode.start === Start.AFTER) {
     considerResumption(core, mode.after, mode.sinceMicros ?? 0, event);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
@@ -95,6 +99,10 @@ export function resetStart(core: Core): void {
   for (const relay of core.relays) relay.hasProof = relay.hasNoProof = relay.hasInvalidProof = false;
 }
 
+function isSecondAckOverdue(core: Core): boolean {
+  return core.pollDeadline(core.start.firstAckAt + secondAckTimeout) && core.pollDeadline(core.start.queueProgressAt + secondAckTimeout);
+}
+
 export function maintainStart(core: Core): void {
   if (core.config.mode.start !== Start.AFTER) core.start.hedgeAt ??= core.now + firstAckTimeout;
   // An unreachable relay that may retain the latest message must not hold back newer ones.
@@ -102,18 +110,18 @@ export function maintainStart(core: Core): void {
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
   if (core.config.mode.start === Start.AFTER) {
-    if (core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) fixStart(core, core.config.mode.after, emptyHeader);
+    if (isSecondAckOverdue(core)) fixStart(core, core.config.mode.after, emptyHeader);
     return;
   }
   if (core.config.mode.start === Start.LATEST) {
-    if ((core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || (!requestMajorityProofs(core) && hasLatestProof(core))) && !mayHaveOutdatedKey(core)) startAtLatest(core);
+    if ((isSecondAckOverdue(core) || (!requestMajorityProofs(core) && hasLatestProof(core))) && !mayHaveOutdatedKey(core)) startAtLatest(core);
     return;
   }
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
   // Below the stream's head the subscription would deliver old messages, so it starts at 0, or at a restored proof, only if no relay has a better one.
   const hasAnswer =
     !hasCurrentProof(core.start.best) ? core.relays.every((relay) => relay.hasNoProof || relay.failureCount > 0) : openCount >= Math.min(2, core.relays.length);
-  if (hasAnswer || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) {
+  if (hasAnswer || isSecondAckOverdue(core)) {
     if (!mayHaveOutdatedKey(core)) startAtBestProof(core);
     return;
   }

@@ -54,8 +54,8 @@ export class Driver {
   private readonly lifetime = new AbortController();
   private readonly counters = { messageCount: 0, byteCount: 0, dialCount: 0, grantCount: 0 };
   private releaseSockets: (() => void) | undefined;
-  /** When the queue of handshakes last advanced toward the first dial. */
-  private firstDialProgressAt = distantPast;
+  /** When the queue of handshakes last advanced toward the first dial, or toward one that asks for a further head proof. */
+  private startProgressAt = distantPast;
   private linkError: Error | undefined;
   /** What the iteration throws after the last message. */
   private refusal: AccessError | undefined;
@@ -97,7 +97,7 @@ export class Driver {
     this.observeState();
     const context = `subscription to ${JSON.stringify(streamName)} did not open within ${openTimeout / millisecond} ms`;
     try {
-      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`), () => this.firstDialProgressAt);
+      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`), () => this.startProgressAt);
     } catch (error) {
       void this.close();
       throw error;
@@ -297,7 +297,7 @@ export class Driver {
 
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
-    if (event.kind > LinkEventKind.Closed && this.counters.dialCount === 1) this.firstDialProgressAt = getTime();
+    if (event.kind > LinkEventKind.Closed && (this.counters.dialCount === 1 || this.core.start.needsSecondAck)) this.startProgressAt = getTime();
     const hasCurrentKey = !this.linksWithReplacedKey.has(source);
     if ("header" in event && hasCurrentKey && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
