@@ -8,17 +8,24 @@ is the design on paper that preceded the code.
 | Area | Entry | Decision |
 |---|---|---|
 | Background | [prior-work](prior-work.md) | What was taken from, and avoided in, Streamr, Algorand, Kleros, Storj and election audits |
-| | [pinned-rules](pinned-rules.md) | Recorded calls of the tests pin the released rules 3 |
+| | [pinned-rules](pinned-rules.md) | Recorded calls of the tests pin the released rules 3 and 4 |
 | | [package-groups](package-groups.md) | Ten ordered groups of packages, and generated lists of bugs |
 | | [operator-tools](operator-tools.md) | A join that checks the address, a forecast by the real planner, and an image without an engine |
 | | [self-check](self-check.md) | A relay samples itself, tests its link against other relays, and enters maintenance |
 | | [pay-explanations](pay-explanations.md) | The node derives why a stream paid a relay less, and when held pay is released |
+| | [recorded-causes](recorded-causes.md) | Settlements record why pay changed |
+| | [sighting-outages](sighting-outages.md) | Pay has its own outages, apart from the court's |
+| | [read-errors](read-errors.md) | A failed read may add a copy, and never removes one |
+| | [current-observations](current-observations.md) | An observation counts only if its address, control or ticket was current |
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
 | | [publisher-start](publisher-start.md) | A publisher dials stream by stream, at the rate of its processors |
 | | [data-path-size](data-path-size.md) | What the data path's lines are, and why they did not shrink |
 | | [routes-in-the-stream](routes-in-the-stream.md) | The publisher signs the route, so that a subscription follows its relays without an issuer |
+| | [inherited-values](inherited-values.md) | Last values come from the highest batch of earlier runs |
+| | [positions-and-listings](positions-and-listings.md) | A cursor passes only what was returned, and a listing waits for nothing |
+| | [gateway-faults](gateway-faults.md) | The gateway acknowledges only what is confirmed, and is ready only while it progresses |
 | | [overload](overload.md) | Publishers lengthen batches, and subscribers defer dials, from measured delay |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |
 | | [relay-fan-out](relay-fan-out.md) | One epoll loop with `crypto/tls` over memory |
@@ -154,6 +161,8 @@ is the design on paper that preceded the code.
 | | [trials-and-machines](trials-and-machines.md) | What the trials lacked of real machines, and what the judges counted wrongly |
 | | [full-scale](full-scale.md) | Runs of three epochs with every fault, on real machines |
 | | [honest-judge](honest-judge.md) | Loss counts what was assigned, and the simulator counts the traffic itself |
+| | [loosened-checks](loosened-checks.md) | An independent verdict on each check that was loosened |
+| | [testing](testing/README.md) | The lists for testers, and what each tester found |
 | | [unlisted-adversaries](unlisted-adversaries.md) | Droppers and cartel tactics devised from the manual alone |
 | | [trial-cost](trial-cost.md) | The processor time of the trials |
 | | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |

@@ -87,6 +87,20 @@ func TestKnownIssuesListEveryOpenBug(t *testing.T) {
 	require.Equal(t, introduction+expected, string(readme), "run: go test ./test/docs -update")
 }
 
+// The runner takes a script without a file for that of a fixed bug, and would skip it.
+func TestEachReproductionHasItsBugFile(t *testing.T) {
+	scripts, err := fs.Glob(repository, "test/reproductions/*/*.sh")
+	require.NoError(t, err)
+	require.NotEmpty(t, scripts)
+	for _, script := range scripts {
+		if name := strings.TrimSuffix(path.Base(script), ".sh"); !strings.HasSuffix(name, "lib") {
+			_, openErr := fs.Stat(repository, "journal/bugs/"+name+".md")
+			_, fixedErr := fs.Stat(repository, "journal/bugs/fixed/"+name+".md")
+			require.True(t, openErr == nil != (fixedErr == nil), "%s needs exactly one file %s.md in journal/bugs or journal/bugs/fixed", script, name)
+		}
+	}
+}
+
 func TestInconsistentBugFilesAreFound(t *testing.T) {
 	const issue = "Known issue (Droppers): It stays.\n"
 	for _, test := range []struct{ page, content, expected string }{
