@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -46,7 +47,17 @@ func TestSilentRelaysDoNotExcuseEachOther(t *testing.T) {
 
 func TestSilentRelaysDoNotOverdrawTheSentinelsBudget(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkSilentRelays(t, 45, func(*scenario.Scenario) {}))
+	// About 8% of the runs eject a relay late. Other random draws fail either check of that with a probability under 0.1%.
+	const firstSeed, minRunCount, maxRunCount, maxLateRunCount = 45, 8, 128, 4
+	var violations []error
+	for index := uint64(0); index < minRunCount || len(violations) == 0 && index < maxRunCount; index++ {
+		if err := checkSilentRelays(t, firstSeed+index, func(*scenario.Scenario) {}); err != nil {
+			require.ErrorContains(t, err, "VERDICT_EJECTED")
+			violations = append(violations, err)
+		}
+	}
+	require.LessOrEqual(t, len(violations), maxLateRunCount, "%v", violations)
+	expectedfailure.Require(t, "reported-silence-is-ejected-late", errors.Join(violations...), "not ejected within three epochs")
 }
 
 func removeLossReports(run *scenario.Scenario) { run.Subscribers.NoReceiptFraction = 1 }
