@@ -53,6 +53,8 @@ type auditModel struct {
 	// pool stands for the ledger's budget, which poolCapacity earns.
 	pool         rules.AuditAccount[float64]
 	poolCapacity float64
+	// deadline is that of each stream. The default is modelDeadline.
+	deadline time.Duration
 	// isLedgerDown leaves each SettleBudget unanswered.
 	isLedgerDown bool
 
@@ -83,7 +85,7 @@ func (m *auditModel) getTarget() *apiv1.AuditTarget {
 		}
 		end := min(reportedAt, cmp.Or(position.stream.stoppedAt, never))
 		m.target.Streams = append(m.target.Streams, &apiv1.AuditStream{
-			StreamId: uint32(index + 1), SponsorId: 1, SubscriberCount: position.subscriberCount, DeadlineMs: modelDeadline.Milliseconds(),
+			StreamId: uint32(index + 1), SponsorId: 1, SubscriberCount: position.subscriberCount, DeadlineMs: cmp.Or(m.deadline, modelDeadline).Milliseconds(),
 			MessagesPerEpoch: getHead(end) - getHead(end-testEpochLength), IsRateExpired: end < reportedAt || position.isRateExpired,
 		})
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
+// initialRetransmissionTimeout is the least delay that a lost SYN adds to a handshake (RFC 6298).
+const initialRetransmissionTimeout = time.Second
+
 // pathCheck dials an outage's control again, together with the confirming dial. The control's first answer shows only that
 // the auditor's own path worked then, and one that flaps may fail the target a moment later.
 type pathCheck struct {
@@ -16,10 +19,12 @@ type pathCheck struct {
 }
 
 // schedulePathCheck leaves the control as long as the confirming dial has. A flap can prolong the first handshake, so that counts only in part.
+// One that is shorter than initialRetransmissionTimeout counts in full, because a distant control needs as long again, whatever the deadline.
 // A Pong follows the frames of its link, so a silence in which the relay has sent one needs no check.
 func (s *Sample) schedulePathCheck(dialAt time.Time) {
 	o := &s.outage
-	o.check = pathCheck{dialAt: dialAt, endAt: dialAt.Add(s.timing.Deadline/2 + min(o.handshakeDuration, s.timing.Deadline/2))}
+	handshakeDuration := min(o.handshakeDuration, max(s.timing.Deadline/2, initialRetransmissionTimeout))
+	o.check = pathCheck{dialAt: dialAt, endAt: dialAt.Add(s.timing.Deadline/2 + handshakeDuration)}
 	o.check.hasPassed = !s.checksOwnPath || o.isAnswered && o.fault == subscribercore.FaultSilence
 }
 

@@ -27,6 +27,14 @@ func TestSentinelWithAFlappingUplinkClaimsNothing(t *testing.T) {
 	}
 }
 
+func TestDistantSentinelConfirmsAnOutageOfAStreamWithAShortDeadline(t *testing.T) {
+	const deadline = 500 * time.Millisecond
+	model := newAuditModel(newPositions(1, refusingRelay), 1)
+	model.adjustRun = func(run *sampleModel) { run.control.handshakeDelay = 3 * deadline / 2 }
+	model.deadline = deadline
+	require.Greater(t, model.runSentinelUntilClaim().GetOutageMs(), uint64(testEpochLength.Milliseconds()/2))
+}
+
 func TestColludingControlCannotVoidAnOutageByRefusingThePathCheck(t *testing.T) {
 	model := newAuditModel(newPositions(1, refusingRelay), 1)
 	model.adjustRun = func(run *sampleModel) { run.refusingControl = modelControls[0] }
