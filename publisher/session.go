@@ -163,7 +163,7 @@ func (s *session) writeScheduledLocked() error {
 		}
 	}
 	if len(attachedIDs) > 0 {
-		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs})...)
+		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs, Address: s.link.endpoint.GetAddress()})...)
 	}
 	if frames = append(frames, s.link.takeLastRoutes()...); s.needsPing.Swap(false) {
 		frames = append(frames, wire.EncodeControl(wire.TypePing, new(apiv1.Ping))...)

@@ -1036,8 +1036,11 @@ func (x *Close) GetHeadProof() []byte {
 // On each connection the publisher sends its retained batches above the relay's head, a Heartbeat, and then live
 // frames. A frame that does not follow the head leaves a gap, which any later copy of the missing batches fills.
 type Attach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StreamIds []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	// The relay's address in the route that the publisher has dialed. It confirms that address to a relay that cannot dial
+	// itself. Earlier releases omit it.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1080,13 @@ func (x *Attach) GetStreamIds() []uint32 {
 		return x.StreamIds
 	}
 	return nil
+}
+
+func (x *Attach) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Ack acknowledges a publisher's frames cumulatively. The relay sends it at most 250 ms after a frame, before each Pong,
@@ -1467,10 +1477,11 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProofJ\x04\b\x04\x10\a\"-\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProofJ\x04\b\x04\x10\a\"G\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIdsJ\x04\b\x02\x10\x03\"R\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\b\x02\x10\x03\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe7\x02\n" +

@@ -23,10 +23,27 @@ func newTestAddressCheck(dataDirectory string) *addressCheck {
 func TestPublisherWithAnOutdatedRouteConfirmsNoAddress(t *testing.T) {
 	check := newTestAddressCheck("")
 	check.recordResult(formerAddress, nil)
-	check.recordAttach(currentAddress)
+	check.recordAttach(formerAddress, currentAddress)
+	check.applyPendingAttach(currentAddress)
 	check.recordResult(currentAddress, os.ErrPermission)
 	require.ErrorIs(t, check.getErrorAt(currentAddress), os.ErrPermission)
 	require.ErrorIs(t, check.checkRegistration(t.Context(), &apiv1.Relay{Address: currentAddress}), os.ErrPermission)
+}
+
+func TestPublisherConfirmsANewAddressInAnyOrderOfRouteAndView(t *testing.T) {
+	// The daemon has either reached the former address, or found there the daemon that it replaces.
+	for _, formerResult := range []error{nil, errOtherReplica} {
+		for _, addressInView := range []string{formerAddress, currentAddress} {
+			check := newTestAddressCheck("")
+			check.recordResult(formerAddress, formerResult)
+			check.recordAttach(currentAddress, addressInView)
+			check.recordResult(formerAddress, errOtherReplica) // This dial was in progress.
+			check.applyPendingAttach(currentAddress)
+			check.recordResult(currentAddress, os.ErrPermission)
+			check.recordAttach(formerAddress, currentAddress)
+			require.NoError(t, check.getErrorAt(currentAddress), "former result %v, view at %s", formerResult, addressInView)
+		}
+	}
 }
 
 func TestStoredAddressCountsOnlyWhileADialNeitherSucceedsNorFindsAnotherDaemon(t *testing.T) {
@@ -39,7 +56,7 @@ func TestStoredAddressCountsOnlyWhileADialNeitherSucceedsNorFindsAnotherDaemon(t
 			return check.getErrorAt(currentAddress)
 		}
 		first := newTestAddressCheck(dataDirectory)
-		first.recordAttach(currentAddress)
+		first.recordAttach(currentAddress, currentAddress)
 		first.recordResult(currentAddress, os.ErrPermission)
 		require.NoError(t, restartAndDial(os.ErrPermission))
 		require.ErrorIs(t, restartAndDial(result), result)

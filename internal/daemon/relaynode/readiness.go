@@ -1,6 +1,7 @@
 package relaynode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,8 @@ type addressCheck struct {
 	// attachedAddress is the one at which a publisher has connected. It is stored if the daemon cannot dial it, because a relay
 	// that restarts without a stream gets no publisher, and none while it is absent.
 	attachedAddress, storedAddress string
+	// pendingAddress is the last one that a publisher has dialed while the view had another.
+	pendingAddress string
 }
 
 func newAddressCheck(config Config) *addressCheck {
@@ -76,24 +79,37 @@ func (c *addressCheck) Accept() (*relay.Client, error) {
 	for ; err == nil && accepted.FirstFrame.Type() == wire.TypePing; accepted, err = c.Listener.Accept() {
 		go c.answerProbe(accepted)
 	}
-	if err == nil && accepted.FirstFrame.Type() == wire.TypeAttach {
-		c.recordAttach(c.view.GetSnapshot().Relay.GetAddress())
+	if attach := new(apiv1.Attach); err == nil && accepted.FirstFrame.Type() == wire.TypeAttach && accepted.FirstFrame.DecodeControl(attach) == nil {
+		registeredAddress := c.view.GetSnapshot().Relay.GetAddress()
+		c.recordAttach(cmp.Or(attach.Address, registeredAddress), registeredAddress)
 	}
 	return accepted, err
 }
 
-// recordAttach ignores a publisher if the daemon can dial itself, because one with an outdated route connects at a former
-// address. The next dial must find no other daemon.
-func (c *addressCheck) recordAttach(address string) {
+// recordAttach takes the address that a publisher has dialed. Its route may be older or newer than the view, so that address
+// counts only once it is registered. The next dial must find no other daemon there.
+func (c *addressCheck) recordAttach(dialedAddress, registeredAddress string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if address != c.attachedAddress && c.reachedAddress == "" && !errors.Is(c.lastFailure, errOtherReplica) {
-		c.attachedAddress, c.failedAddress = address, ""
+	if dialedAddress != registeredAddress {
+		c.pendingAddress = dialedAddress
+	} else if dialedAddress != c.attachedAddress && dialedAddress != c.reachedAddress {
+		c.attachedAddress, c.failedAddress = dialedAddress, ""
+	}
+}
+
+// applyPendingAttach repeats an attach that preceded the view's change to registeredAddress. A publisher attaches only once.
+func (c *addressCheck) applyPendingAttach(registeredAddress string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if registeredAddress != "" && registeredAddress == c.pendingAddress {
+		c.attachedAddress, c.failedAddress, c.pendingAddress = registeredAddress, "", ""
 	}
 }
 
 func (c *addressCheck) confirmAddress(ctx context.Context) bool {
-	if record := c.view.GetSnapshot().Relay; c.getErrorAt(record.GetAddress()) != nil {
+	record := c.view.GetSnapshot().Relay
+	if c.applyPendingAttach(record.GetAddress()); c.getErrorAt(record.GetAddress()) != nil {
 		if err := c.dialOwnAddress(ctx, record); ctx.Err() == nil {
 			c.recordResult(record.GetAddress(), err)
 		}
@@ -173,7 +189,7 @@ func (c *addressCheck) waitForSharedAddress(ctx context.Context) error {
 func (c *addressCheck) recordResult(address string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil || errors.Is(err, errOtherReplica) {
+	if err == nil || address == c.attachedAddress && errors.Is(err, errOtherReplica) {
 		c.attachedAddress = ""
 	}
 	if c.lastFailure = err; err == nil {

@@ -87,6 +87,37 @@ func TestPublisherConfirmsAnAddressThatTheRelayCannotDial(t *testing.T) {
 	n.waitForCheck(daemon, "")
 }
 
+func TestPublisherConfirmsTheNewAddressOfARunningRelayThatCannotDialIt(t *testing.T) {
+	const publicAddress = "public.invalid:7200"
+	n, daemon := startSingleRelay(t)
+	key := identity.GenerateKey()
+	n.AddStream(n.AddSponsor("sponsor", "127.0.0.1:1"), &apiv1.StreamSettings{
+		Name: streamName, PublisherKey: key.Public().Bytes(), RelayCount: 1, PayPerEpoch: 1, DeadlineMs: 2000,
+	})
+	daemon.stop()
+	daemon.config.Dial = newRedirectingDial(publicAddress, "127.0.0.1:1")
+	n.startRelay(daemon)
+	n.waitForCheck(daemon, "")
+	opened, err := publisher.Open(n.NewContext(), publisher.Config{
+		Ledger: n.Client, Key: key, Dial: newRedirectingDial(publicAddress, daemon.address), Logger: daemon.config.Logger,
+	})
+	require.NoError(t, err)
+	defer opened.Close()
+
+	n.Submit(daemon.OwnerKey, transaction.NewBody(&apiv1.UpdateRelay{RelayId: uint32(daemon.ID), Address: publicAddress}))
+	n.WaitUntil("the view has the new address", func() bool { return daemon.node.Load().View.GetSnapshot().Relay.GetAddress() == publicAddress })
+	n.waitForCheck(daemon, "")
+}
+
+func newRedirectingDial(dialedAddress, targetAddress string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == dialedAddress {
+			address = targetAddress
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
 func TestRelayBehindALoadBalancerThatChecksReadinessConfirmsItsAddress(t *testing.T) {
 	n, daemon := startSingleRelay(t)
 	daemon.stop()

@@ -12,9 +12,9 @@ Status: fixed
 - In a small network one lossy witness could have 10 of the 16 draws of a link test.
 
 **Fix.** Before each request the daemon reads the change count and its record from the ledger, and requires that the address is confirmed and that no other daemon answers there. It announces
-no restart if one does. A daemon that has dialed itself takes no publisher's confirmation. One witness counts for at most 9 draws.
+no restart if one does. A publisher confirms [only the address that it has dialed](nat-address-is-never-confirmed.md). One witness counts for at most 9 draws.
 
-**Cost.** Two queries and a handshake for each request. A running daemon that moves behind a NAT without loopback needs a restart. A network of two relays enters no maintenance for a link.
+**Cost.** Two queries and a handshake for each request. A network of two relays enters no maintenance for a link.
 
 **Wrong guess.** Asking the daemon's view. On a lossy link that may still hold the former address.
 
