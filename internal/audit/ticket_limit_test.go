@@ -29,6 +29,19 @@ func TestSampleShowsEachTicketAndEndsWithTheLast(t *testing.T) {
 	require.EqualValues(t, 192/2, sample.delivered.frames)
 }
 
+func TestRenewedTicketReplacesTheSeries(t *testing.T) {
+	sample := &Sample{
+		meter:  sampleMeter{funds: newBudget(testCapacity)},
+		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: newLimitedTickets(48, 192),
+		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline},
+	}
+	opened, renewed := sample.Tick(scriptStart)[0], new(apiv1.Ticket)
+	require.EqualValues(t, 48, opened.Ticket.BatchLimit)
+	require.Equal(t, []LinkAction{{Kind: RenewLinkTicket, Link: opened.Link, Relay: scriptedTarget, Ticket: renewed}}, sample.ReplaceTickets(renewed))
+	require.Same(t, renewed, sample.selectTicket(scriptedTarget))
+	require.Same(t, renewed, sample.selectTicket(modelControls[0]))
+}
+
 func TestAgeingAsABackupLinkUsesNoTicket(t *testing.T) {
 	const age = testEpochLength / 4
 	aged := window{age: age, isBackup: true, duration: 8 * time.Second, meanMessages: 8, maxBatches: 64}
