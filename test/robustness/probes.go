@@ -12,6 +12,7 @@ var allProbes = map[string]func(*run, context.Context) error{
 	"budget":        (*run).probeBudget,
 	"joins":         (*run).probeJoins,
 	"confirmations": (*run).probeConfirmations,
+	"crashes":       (*run).probeCrashes,
 	"watchlists":    (*run).probeWatchlists,
 	"maintenance":   (*run).probeMaintenance,
 }

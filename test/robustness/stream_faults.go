@@ -133,14 +133,25 @@ func (r *run) probeEmptyPublisher(ctx context.Context) error {
 }
 
 func (f *streamInjector) killPublisher(ctx context.Context, s *stream) error {
-	return f.replacePublisher(ctx, s, func() error {
+	return f.killPublisherWithDisk(ctx, s, cluster.DiskIntact, cluster.DiskOld)
+}
+
+// killPublisherWithDisk restarts the publisher after one of diskFaults.
+func (f *streamInjector) killPublisherWithDisk(ctx context.Context, s *stream, diskFaults ...cluster.DiskFault) error {
+	var diskFault cluster.DiskFault
+	err := f.replacePublisher(ctx, s, func() error {
 		f.stopProcess(s.publisher)
 		s.stopInput()
 		f.startSubscriber(ctx, s, subscriberOptions{})
 		sleepFor(ctx, drawDuration(f.random, 0, 2*time.Second))
-		_, err := s.publisher.DamageDisk(drawElement(f.random, []cluster.DiskFault{cluster.DiskIntact, cluster.DiskOld}), nil)
+		diskFault = drawElement(f.random, diskFaults)
+		_, err := s.publisher.DamageDisk(diskFault, nil)
 		return err
 	})
+	if err == nil {
+		s.current.KeepsDirectory = diskFault == cluster.DiskIntact
+	}
+	return err
 }
 
 // killPublisherAfterLoss first withholds messages from up to two relays, so that the relays disagree on the last one.
@@ -184,6 +195,9 @@ func (r *run) waitForFailure(ctx context.Context, publisher *cluster.Process, re
 	defer publisher.Reset()
 	return r.waitUntil(ctx, "the replaced "+publisher.Name+" exits", recoveryTimeout, func() bool {
 		code, exited := publisher.GetExitCode()
+		if exited {
+			record.ExitedAt = r.getElapsed()
+		}
 		if record.Flushed = exited && code == 0; exited && !slices.Contains([]int{0, 1, 4}, code) {
 			r.reportFailure("crash", "the replaced %s exited with code %d before %v", publisher.Name, code, r.getElapsed())
 		}

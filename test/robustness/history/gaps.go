@@ -12,8 +12,10 @@ const (
 	closureTimeout = 10 * time.Second
 	// minLedgerOutage is the 2 s for which a starting publisher waits for the ledger, less the time to connect.
 	minLedgerOutage = 1500 * time.Millisecond
-	// restoreDetectionTime is a publisher's interval between reads of its run log, and the timeouts of a read and a registration.
-	restoreDetectionTime = 40 * time.Second
+	// runLogReadTime is a publisher's interval between reads of its run log, and the timeouts of a read and a registration.
+	runLogReadTime = 40 * time.Second
+	// maxOverlapTime is the default max_offline, and the margin for the ledger's time.
+	maxOverlapTime = time.Hour + 68*time.Second
 )
 
 // issuerFaultKinds restart the sponsor's daemon, which then has a closed stream's last run only from the ledger.
@@ -46,27 +48,64 @@ func (s *Subscription) findDeliveryBefore(gap Gap) *Delivery {
 	return s.ResumedAfter
 }
 
-// spansUnknownEnd reports whether gap covers the start of a run that could not know its predecessor's end. The gap at the
-// start of a subscription covers all earlier runs, because none of them outlives max_offline.
+// spansUnknownEnd reports whether gap covers the start of a run that could not know its predecessor's end. Before a
+// subscription's first delivery, an earlier run counts only if the subscription started while that run might confirm.
 func (h *History) spansUnknownEnd(subscription *Subscription, gap Gap) bool {
 	previous, nextRun := subscription.findDeliveryBefore(gap), math.MaxInt
 	// A message that an uncertain gap covers may still arrive, so the gap's range decides which runs it spans.
 	if next := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Sequence > gap.Through }); next >= 0 {
 		nextRun = subscription.Deliveries[next].Run
 	}
-	wasFlushed := true
+	var predecessor *PublisherRun
 	for _, run := range h.PublisherRuns {
 		if run.Stream != subscription.Stream {
 			continue
 		}
 		isCrossed := run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
 		resumesInRun := gap.DeliveryCount == 0 && previous != nil && previous.Run == run.Run
-		if isCrossed && !wasFlushed || (isCrossed || resumesInRun) && h.mayBeProvisional(run) {
+		if isCrossed && predecessor != nil && !predecessor.Flushed && (previous != nil || h.startsInOverlap(subscription, predecessor, run)) {
 			return true
 		}
-		wasFlushed = run.Flushed
+		if (isCrossed || resumesInRun) && h.mayBeProvisional(run) && (previous != nil || h.startsWithin(subscription, h.getServingTime(run), runLogReadTime)) {
+			return true
+		}
+		predecessor = run
 	}
 	return false
+}
+
+// startsInOverlap reports whether subscription started before the frames of run had to state that predecessor confirms no more.
+func (h *History) startsInOverlap(subscription *Subscription, predecessor, run *PublisherRun) bool {
+	servingAt := h.getServingTime(run)
+	switch {
+	case run.KeepsDirectory: // Its first frame states that, but the subscription's relay may get it only after a redial.
+		return h.startsWithin(subscription, servingAt, redialTime)
+	case predecessor.ExitedAt != 0 && h.sumLedgerDowntime(Interval{predecessor.ReplacedAt, predecessor.ExitedAt}) == 0:
+		return h.startsWithin(subscription, max(servingAt, predecessor.ExitedAt), runLogReadTime)
+	default:
+		return h.startsWithin(subscription, servingAt, maxOverlapTime+runLogReadTime)
+	}
+}
+
+func (h *History) startsWithin(subscription *Subscription, since, limit time.Duration) bool {
+	return h.getLedgerUptime(Interval{since, max(since, subscription.SubscribedAt)}) <= limit
+}
+
+// getServingTime returns the time of the first delivery of run or of a later run, or math.MaxInt64 if there is none.
+func (h *History) getServingTime(run *PublisherRun) time.Duration {
+	for _, later := range h.PublisherRuns {
+		if later.Stream != run.Stream || later.Run < run.Run {
+			continue
+		}
+		if firstAt, found := h.findFirstDelivery(later); found {
+			return firstAt
+		}
+	}
+	return math.MaxInt64
+}
+
+func (h *History) getLedgerUptime(period Interval) time.Duration {
+	return period.End - period.Start - h.sumLedgerDowntime(period)
 }
 
 // mayBeProvisional reports whether the ledger was down between the start of run's process and its first delivery.
@@ -106,7 +145,7 @@ func (h *History) spansRestore(subscription *Subscription, gap Gap, restore Inte
 	if previous := subscription.findDeliveryBefore(gap); previous != nil {
 		sinceRestore.End = max(restore.End, h.getWriteTime(subscription.Stream, previous))
 	}
-	return restore.Start < gap.At && sinceRestore.End-sinceRestore.Start-h.sumLedgerDowntime(sinceRestore) <= restoreDetectionTime
+	return restore.Start < gap.At && h.getLedgerUptime(sinceRestore) <= runLogReadTime
 }
 
 // getWriteTime returns when the delivered line was written to its publisher, or the time of its delivery if it never was.

@@ -175,6 +175,10 @@ type PublisherRun struct {
 	Handover Interval
 	// ReplacedAt is when a standby or a new publisher key began to replace the running process, or 0.
 	ReplacedAt time.Duration
+	// ExitedAt is when the replaced process had exited by itself, or 0.
+	ExitedAt time.Duration
+	// KeepsDirectory is true when the previous run was killed, and this one started on its intact state directory.
+	KeepsDirectory bool
 	// FailedForRestoreAt is when the process exited because a restore had left its lines unconfirmed, or 0.
 	FailedForRestoreAt time.Duration
 }

@@ -106,8 +106,20 @@ func restartInLedgerFault(h *History) {
 func restoreLedger(h *History) {
 	h.Faults = []Fault{{Interval: newInterval(-1, 0), Kind: "ledger restore of an old backup"}}
 	h.Subscriptions[0].Gaps = []Gap{{time.Minute, 4, 51, 52, true}}
-	for second := range 60 {
+	answerEachSecond(h, 0, 60)
+}
+
+func answerEachSecond(h *History, startSecond, endSecond int) {
+	for second := startSecond; second < endSecond; second++ {
 		h.CaseReads = append(h.CaseReads, CaseRead{Call: newCall(1, second, second), Found: true})
+	}
+}
+
+// startWithGap starts a subscription, with a possible gap from 0, delay after the first delivery of the second run.
+func startWithGap(delay time.Duration) func(*History) {
+	return func(h *History) {
+		startedAt := h.Subscriptions[0].Deliveries[2].At + delay
+		h.Subscriptions[1] = &Subscription{Stream: "s", SubscribedAt: startedAt, Gaps: []Gap{{At: startedAt, Through: 49, IsUncertain: true}}}
 	}
 }
 
@@ -168,6 +180,42 @@ var version2Changes = []struct {
 			h.Subscriptions[0].Gaps, h.Subscriptions[1].Gaps = nil, []Gap{{At: 36 * time.Second, Through: 49, IsUncertain: true}}
 		},
 		func(h *History) { h.PublisherRuns[0].Flushed = true },
+	},
+	{"gaps", "gap at a start after a restart on the same directory", startWithGap(redialTime + 1), func(h *History) { h.PublisherRuns[1].KeepsDirectory = true }},
+	{
+		"gaps", "gap at a start after the redial of a restart on the same directory",
+		func(h *History) {
+			startWithGap(redialTime)(h)
+			h.PublisherRuns[1].KeepsDirectory = true
+		},
+		startWithGap(redialTime + 1),
+	},
+	{"gaps", "gap at a start after max_offline", startWithGap(maxOverlapTime + runLogReadTime), startWithGap(maxOverlapTime + runLogReadTime + 1)},
+	{
+		"gaps", "gap at a start after the end of a replaced publisher",
+		func(h *History) {
+			startWithGap(runLogReadTime)(h)
+			h.PublisherRuns[0].ReplacedAt, h.PublisherRuns[0].ExitedAt = 3, 4
+		},
+		startWithGap(runLogReadTime + 1),
+	},
+	{
+		"gaps", "gap at a start after a replaced publisher has ended without a ledger fault",
+		func(h *History) {
+			startWithGap(time.Minute)(h)
+			h.PublisherRuns[0].ReplacedAt, h.PublisherRuns[0].ExitedAt = 3, 2*time.Second
+			h.Faults = []Fault{{Interval: newInterval(0, 1), Kind: "ledger pause"}}
+		},
+		func(h *History) { h.Faults = nil },
+	},
+	{
+		"gaps", "gap at a start after a provisional run has registered",
+		func(h *History) {
+			restartInLedgerFault(h)
+			answerEachSecond(h, 2, 60)
+			startWithGap(runLogReadTime)(h)
+		},
+		startWithGap(runLogReadTime + 1),
 	},
 	{"gaps", "two gaps within a run after one restore", restoreLedger, func(h *History) {
 		h.Subscriptions[0].Gaps = append(h.Subscriptions[0].Gaps, Gap{time.Minute, 4, 51, 53, true})
