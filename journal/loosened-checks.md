@@ -45,7 +45,8 @@ A check that permitted a broken promise was restored, and what then failed is an
 | `withholding` counts a deduction from a joined epoch | 96594fb9 | Upheld: the relay lost that pay, after the outage began | Its planted violation |
 | `fees` ignores a replaced publisher key, and its last report | f0e08dbb, 03eb5fd5 | **Restored.** Free units must suffice for honest use, and it hid that [such a key could not report an outage](bugs/fixed/replaced-key-cannot-report-partition.md). That is fixed, so nothing fails | The probe `confirmations`, with 24 replaced keys, and a network of episodes, with 5 |
 | `gaps` permits a possible gap at a start without the ledger | d4e68926, 0e8944a1 | Kept to bound an **[open bug](bugs/start-without-ledger-gives-gap.md),** which now has an expected failure | The publisher's model |
-| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". **Too lenient, and not tightened:** it also permits one at every later start, where the guide ends that with a restart on the same directory | Read |
+| `gaps` permits one after a crash or a restore, and at a closure without an issuer | d4e68926, 0e8944a1 | Upheld: confirmed messages may be lost there, and the subscriber must be "told of the gap". A restore's gap at a start lasts the guide's 30 days | Read |
+| `gaps` permits one at every start after a crash, a takeover or a provisional run | d4e68926, 0e8944a1 | **Tightened.** That gap now ends 5 s after a restart on the same directory delivers, 40 s of the ledger's running time after a replaced publisher's exit or a provisional start, and otherwise 40 s after `max_offline` and its margin | Six planted violations. One network of 120 faults, without a restore, passed, but old disks excused 66 of its 73 such starts. In the new probe `crashes`, none of 225 began with a gap from 0 |
 | A publisher that started in an outage may fail after a restore | eb91d3cf, b3efb5e2, 2b11e965 | Upheld: it confirmed nothing, and says so. P9 covers only what it "saw confirmed" | Its planted violation |
 | `sightings` permits pay for the ends of a stop | 679092cc, 6c0de4ce, c38482eb | Kept to bound an **[open bug](bugs/ends-of-a-stop-are-paid.md),** which now has an expected failure: P6 pays "only for time that it served" | 28 s of each of two stops are paid |
 | `sightings` replaces the bounds on carried and reported service | 3fd2ec3a | Upheld: it bounds both, and each share, by the evidence in the export | Read |
@@ -64,8 +65,62 @@ A check that permitted a broken promise was restored, and what then failed is an
 | A case of a slow clock became an expected failure | 03eb5fd5 | Upheld: it was filed as a bug, and the new test is deterministic and allows no error | Five runs |
 | Three vectors of the subscriber were regenerated | 03eb5fd5 | Upheld: they record the core's steps for its port, and their tests' assertions did not change | Each has as many deliveries and gaps as before |
 | Only packages with goroutines or sockets run with the race detector | 71be6b6f, 69fb77de | Upheld: the state's concurrent code has its own run with it. The simulations' workers have none, and are not in the product | `TestRunIsReproducibleFromItsSeed` passes with it |
-| 245 tests were deleted or renamed, with the vectors of wire 2 and 12 scripts | Up to 6e90eaac | **Not judged.** The vectors went with wire 2, and a fix deletes its script. Nobody has compared the 245 bodies with their successors | |
+| 262 tests were deleted or renamed, with the vectors of wire 2 and 12 scripts | Up to 77964582 | **Six tests were ported,** and all pass. See [below](#deleted-tests) | Read |
 | Skips | | Upheld: none hides a failure, and CI installs `promtool`. In a shallow checkout the upgrade tests skip, and CI would still pass | Read every `t.Skip` |
+
+## Deleted tests
+
+These are the test and fuzz functions of befb9ec whose names 77964582 lacks. Each old body was read. So were about 50 successors; the others were judged by their names.
+This command lists them:
+
+```sh
+list_tests() { git grep -hoE '^func (Test|Fuzz)\w*' "$1" -- '*_test.go' | sort -u; }
+comm -23 <(list_tests befb9ec) <(list_tests 77964582)
+```
+
+| Mechanism | Tests | Verdict, and the tests that guard its promise now |
+|---|---|---|
+| A publisher without relays, or without the time | 3 | **Ported.** No test read its warnings, or replaced a dead majority under an unconfirmed message. `TestStartWarnsWithoutRelaysAndProceedsWithOne`, `TestProvisionalRunIsDeliveredAtOnceAndConfirmedWithTheLedger`, and `TestStreamSurvivesTheReplacementOfADeadMajority`, which now permits no gap |
+| The lock of a publisher's state directory | 1 | **Ported.** A run's end at a restart depends on that lock: `TestStateDirectoryAdmitsOnePublisherAtATime` |
+| The migration of a relay's first view cache | 1 | **Ported:** `TestViewCacheOfTheFirstReleaseReplacesTheCurrentOne` |
+| A juror that is cut off or paused | 2 | **Ported:** `TestJurorCountsNoDowntimeWhileItsOwnUplinkIsDown`. Also `TestPauseOfTheAuditorDoesNotExpireASamplesTimer` and `TestLedgerOutageAcquitsNobody` |
+| A browser at a vacant position | 1 | **Ported** for a join: `TestBrowserOfAVacantPositionGetsAPrimaryWithAWebSocketURL`. A renewal now keeps its position, and no relay is liable |
+| Small seats with failed lookups | 3 | Loosened, and [restored above](#the-trials-and-the-audits-tests): `TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups`, `TestFailedLookupsShieldNoRefusingRelay` |
+| Claims that issuers forwarded to an account's issuer | 2 | Gone, and **the promise is weaker:** [a change of the counter loses claims](#a-test-is-possible-and-has-not-been-written). A crash loses none: `TestReceiptCountsOnceAfterACrashAtAnyTick`, `TestAccountAddsAtMostItsLimitOverAllRelays` |
+| Different primaries for one account's subscriptions | 2 | Gone, and no guide promised it. `TestOtherAccountsTicketsDoNotMoveAPrimary` requires the present rule |
+| Tests of surviving mechanisms | 27 | Renamed or adapted, and as strict: for example `TestTwoJuriesEjectForLastingLoss`, `TestOldStateDatesNoTransactionAndRenewsNoLease`, `TestLongTicketOutlastsTheIssuer`, `TestVersion2And3ExportsReplayExactly`, `TestWireMatchesVersion3Vectors`. `TestRelayWithAWrongAddressIsUnpaidUntilItIsCorrected` requires the address check to fail, and no longer `/readyz`, as the guide now says |
+| Elections of runs among relays, witnesses, minority runs, agreement on moves | 71 | Gone: [the ledger orders the runs](registered-runs.md). `TestHistoriesKeepThePromise` checks that no confirmed message is lost silently, and that clean restarts and moves have no gap; `TestCheckerFindsEachPlantedBug` proves it. Also `TestPublisherThatReachedNothingYieldsToALaterOne`, `TestCleanRestartIsQuickAndHasNoGapWithAMinorityDown`, `TestFullGenerationContinuesWithoutAGapOrProvisionally`, `TestRelayCannotSupersedeWithAnInvalidProof` |
+| Branches, forks and exchanges of proofs | 38 | Gone: a frame states that an earlier run may confirm. `TestHistoriesKeepThePromise` in the profile `overlaps`, `TestTakeoverOverlapsUntilThePredecessorEndsItsRun`, `TestLogMatchesAList` |
+| Run files, sequence files and closure notices | 26 | Gone: the run log has each end. `TestRestartsBetweenRunsAndBeforeTheClosureAreNoGap`, `TestClosedStreamThatItsRelaysForgotEndsWithAGap`, `TestClosureThatOnlyTheIssuerKnowsEndsWithoutAGap`, `TestLastValuesOutlastPublishersAndRelays`. The third release's devnet in test/upgrade has both files |
+| Revocation of a stolen key's run | 2 | Gone: the new key numbers above it. `TestRunOfAStolenKeyHidesNoMessage`, `TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey` |
+| The core's list of service periods | 2 | Moved to the driver, and bounded only by its expiry: `TestServiceExpiresByWholePeriods`, `TestManyPeriodsOfServiceFitTheFreeFeeUnits` |
+| An auditor's token bucket | 6 | Replaced by an account, with stricter tests: `TestAccountBoundsEveryWindowAtAnyChangeOfLoad`, `TestAccountSustainsNearlyItsWholeShare`, `TestDebtIsRepaidUntilItsChargeLeavesTheWindow`, `TestRelayThatInflatesItsSamplesSpendsOnlyItsOwnRate` |
+| Silence watches, juries by handshake, retractions, reused audit keys | 20 | Gone: two juries count samples. `TestLeastSeatEjectsARelayThatServesNobody` (which permits 5% of misses, where one seed permitted none), `TestTwoJuriesEjectNoRelayForPermittedFaults`, `TestTwoJuriesRarelyOverlookTheSmallestSharedOutage`, `TestRelayWithoutARouteIsAccusedButNeverEjected`, `TestJurorWithoutSamplesAbstainsOnce` |
+| The issuer's limit on requests | 2 | Replaced by queues: `TestOneSourceTakesNeitherAQueueNorAllTurns`, `TestRenewalsPassAStormOfJoinsWithoutStarvingIt` |
+| Claims that several issuers added up | 12 | Gone: one counter weighs all receipts. `TestReceiptCountsOnceAndOnlyAgainstItsPositionsHolder`, `TestCountersUseTheSameBatchIDs`, `TestBilledSubscriptionClaimsItsCoveredTimeOnce`, `TestAudiencesThatOverlapBetweenTwoTicksClaimAnOutageOnce`, `TestReplacedSubscriptionsOfOneAccountShareItsWeight` |
+| Home issuers, and shares of a relay's capacity | 22 | Gone: a counter and quotas. `TestSubscriptionCountsOnceAtAnyIssuerUntilItEnds`, `TestAudienceOfAllIssuersOutlastsTheCounter`, `TestIssuersFillTheQuotaWhicheverOfThemRun`, `TestSponsorsTogetherKeepToARelaysCapacity`, `TestRenewalsAfterARouteChangeKeepToTheQuota`, `TestVacancyMakesNoOtherRelayLiable`, `TestOnlyRules3ExcuseSubscribersPastTheCapacity` |
+| Relays that reported their own downtime | 7 | Gone: members report sightings by slot. `TestLateRoundLengthensNoPaidStop`, `TestReportsKeepTheirSlotsUntilTheLedgerTakesThem`, `TestKeepalivesToNodesWithoutAQuorumAreReportedLater`, `TestStoppedRelayIsNotPaid` |
+| Two expected failures of the ledger | 2 | **The bugs became [limits](#outside-the-promises-assumptions-or-with-a-checked-argument-that-no-fix-exists),** which ordinary tests bound: `TestLyingLeaderObtainsAtMostTwoValuesOfARound`, `TestRestartsBesideADeadVoterBlockOnlyWithoutARunningMajority` |
+| A leader that contradicts a committed entry | 1 | Still reported, and no longer stops an intact node: `TestContradictionOfACommittedEntryStopsOnlyARecoveringReplica` |
+| Dry runs under rules 1 | 2 | The command needs rules 3, and says so: `TestChangesUnderOutdatedRulesNameTheUpgrade` |
+| Excuses of the history checker | 7 | Gone with the excuses, so the checker is stricter: `TestEachCheckFindsItsViolations` |
+
+Four ported tests fail with a planted bug, and the juror's has a control. The test of the dead majority has neither.
+
+| Deleted script | Guard |
+|---|---|
+| `lasting-partition-hides-second-run` | `TestHistoriesKeepThePromise`, and its planted bug `ignored-overlap` |
+| `replaced-majority-gives-gap` | The same test's profile `clean`, and the ported test above |
+| `takeover-needs-stopped-relay` | `TestPublisherThatReachedNothingYieldsToALaterOne` |
+| `two-key-replacements-give-gap` | `TestPublisherStartsAfterTwoKeyReplacementsInARow` |
+| `new-subscriptions-exceed-bandwidth` | `TestLimitedTicketsPastTheFirstStageTakeBandwidth` |
+| `close-after-acknowledgement-acquits-relay` | `TestRelayMayPauseButNotCloseALinkWithoutATicket` |
+| `jurors-unpaid-with-empty-treasury` | `TestLevyPaysTheSeatsOfANetworkWithoutForfeits` |
+| `repeated-service-reports-cost-fees` | `TestReconnectionsInAnOutageFitTheFreeFeeUnits` |
+| `import-recreates-closed-stream` | `TestImportDoesNotRecreateAStreamThatIsClosedWhileItRuns` |
+| `large-watch-part-times-out` | `TestFirstViewArrivesAlthoughNoConnectionCarriesAllOfIt` |
+| `replay-lengthens-restart` | `TestRestartedRelayGetsRecentHistory` guards the order of the replay. No test limits a real link's rate |
+| `goodput-falls-under-overload` | Only its mechanisms, such as `TestDialsWaitOnlyWhileTheProcessIsOverloaded`. Goodput is a speed |
 
 ## Limits that were documented after a failing run
 
@@ -147,3 +202,4 @@ A test asserts no speed, and CI runs on Linux.
 
 - That the avoided phases would fail `withholding` on real processes at once. None of six partitions did, so the bug's test uses the model.
 - That the trials' omitted pay hid a broken promise. It hid a large loss that the promises permit.
+- That a juror with a flapping uplink must accuse nobody, as a sentinel does. A seat checks no path of its own, by design, and votes for downtime: such jurors count among those with [a bad path](bugs/bad-paths-exceed-jury-error.md).

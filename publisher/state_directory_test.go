@@ -25,3 +25,15 @@ func TestVersion1ServiceFileOpens(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, serviceLog{{3, 1}: {1_800_000_000_000, 1_800_000_060_000}, {3, 7}: {1_800_000_000_000, 1_800_000_060_000}}, records)
 }
+
+func TestStateDirectoryAdmitsOnePublisherAtATime(t *testing.T) {
+	path := t.TempDir()
+	first, err := openStateDirectory(path, slog.Default())
+	require.NoError(t, err)
+	_, err = openStateDirectory(path, slog.Default())
+	require.ErrorContains(t, err, "another publisher uses")
+	first.close()
+	second, err := openStateDirectory(path, slog.Default())
+	require.NoError(t, err)
+	second.close()
+}

@@ -199,6 +199,19 @@ func TestBrowserLeavesAPrimaryThatWithdrawsItsWebSocketURL(t *testing.T) {
 	require.Zero(t, s.Subscribe(browser).LiableRelay)
 }
 
+func TestBrowserOfAVacantPositionGetsAPrimaryWithAWebSocketURL(t *testing.T) {
+	s := audiencetest.NewSponsor(1, 0)
+	renewing, joining := s.NewSubscriber(1, 0), s.NewSubscriber(1, 0)
+	renewing.UsesWebSocket, renewing.KeyedSlot, joining.UsesWebSocket, joining.KeyedSlot = true, 1, true, 1
+	last := s.Routes[1].Relays[protocol.GetPositionOrder(1, 5)[4]]
+	s.Routes[1].Relays[1].WebsocketUrl, last.WebsocketUrl = "wss://two", "wss://last"
+	require.EqualValues(t, 2, s.Subscribe(renewing).LiableRelay)
+	s.ChangeRoute(1, func(route *apiv1.StreamRoute) { route.Relays[1] = new(apiv1.RelayEndpoint) })
+	s.Now++
+	require.Zero(t, s.Subscribe(renewing).LiableRelay, "the vacant position keeps its subscribers")
+	require.EqualValues(t, last.RelayId, s.Subscribe(joining).LiableRelay)
+}
+
 func TestExpiringTokenDoesNotShortenAuditTickets(t *testing.T) {
 	s := audiencetest.NewSponsor(2, 0)
 	for _, lifetime := range []time.Duration{time.Hour, 5 * time.Second} {

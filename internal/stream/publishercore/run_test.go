@@ -74,6 +74,7 @@ func TestProvisionalRunIsDeliveredAtOnceAndConfirmedWithTheLedger(t *testing.T) 
 	p.isCutOffFromLedger = true
 	w.advanceTime(2 * ProgressTimeout)
 	require.ErrorIs(t, p.tryPublish("a"), ErrWouldBlock)
+	require.ErrorContains(t, p.warnings[0], "network time is unknown")
 	isTimeCorroborated = true
 	p.publishAll("a")
 	require.ErrorContains(t, p.flushMessages(), "has not registered")
