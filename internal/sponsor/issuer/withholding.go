@@ -54,18 +54,31 @@ func (i *Issuer) SubmitReceipt(ctx context.Context, request *apiv1.SubmitReceipt
 func (i *Issuer) submitClaims(ctx context.Context, ticks <-chan struct{}) {
 	for range ticks {
 		for _, batch := range i.claims.ListDueBatches(i.counter.IsCounting(), i.getTime()) {
-			var err error
-			if !i.getRoutes().GetOwnSponsor().GetRestricted() {
-				err = submitBatch(ctx, i.config.Ledger, i.config.ServiceKey, batch, i.epochLength/20)
-			}
-			if ctx.Err() != nil {
-				return
-			}
-			if i.claims.RemoveBatch(batch); err != nil {
-				i.config.Logger.Warn("some receipts withhold no pay", "epoch", batch.GetEpoch(), "error", err)
+			if !i.submitClaimBatch(ctx, i.config.Ledger, batch) {
+				break
 			}
 		}
 	}
+}
+
+// submitClaimBatch removes batch from the store once the ledger has applied it, or has rejected its content or its epoch.
+// Any other failure concerns the signer or the ledger, so a later tick or a restart with another service key repeats it.
+func (i *Issuer) submitClaimBatch(ctx context.Context, ledger claimLedger, batch *apiv1.WithholdPay) (isRemoved bool) {
+	var err error
+	if !i.routes.Load().GetOwnSponsor().GetRestricted() {
+		err = submitBatch(ctx, ledger, i.config.ServiceKey, batch, i.epochLength/20)
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	if code := client.GetRejectionCode(err); err != nil && code != transaction.WrongState && code != transaction.Malformed && code != transaction.NotFound {
+		i.config.Logger.Warn("the ledger has not taken the claims; they are submitted again", "epoch", batch.GetEpoch(), "error", err)
+		return false
+	}
+	if i.claims.RemoveBatch(batch); err != nil {
+		i.config.Logger.Warn("some receipts withhold no pay", "epoch", batch.GetEpoch(), "error", err)
+	}
+	return true
 }
 
 // claimLedger is the part of client.Client that submitBatch uses.
