@@ -68,13 +68,8 @@ func (c *Counter) SetPreviousLoads(loads []withholding.StreamLoad) {
 func (c *Counter) inheritCountsLocked(routes Routes) {
 	c.hasInherited = true
 	for stream, route := range routes {
-		a, counts := c.openAudienceLocked(route), c.reported[stream].subscriberCounts
-		if len(counts) != len(a.Positions) && len(a.Positions) > 0 { // The route and the counts are read separately.
-			counts = protocol.SpreadCounts(counts, uint32(len(a.Positions)))
-		}
-		for index := range a.Positions {
-			a.Positions[index].InheritedCount = int(protocol.GetPositionCount(counts, index))
-		}
+		a := c.openAudienceLocked(route)
+		a.setInheritedCounts(c.reported[stream].subscriberCounts, c.reported[stream].unweightedCoveredCounts)
 		for _, held := range a.subscriptions {
 			held.isResumed = held.isResumed && a.removeInherited(held.slot)
 		}
@@ -87,9 +82,22 @@ func (c *Counter) expireInheritedLocked(now protocol.Timestamp) {
 	}
 	c.previousMixes = nil
 	for _, a := range c.audiences {
-		for index := range a.Positions {
-			a.Positions[index].InheritedCount = 0
+		a.setInheritedCounts(nil, nil)
+	}
+}
+
+// setInheritedCounts also takes counts for another number of positions, because the route and the counts are read separately.
+func (a *streamAudience) setInheritedCounts(weightedCounts, unweightedCounts []uint32) {
+	spreadCounts := func(counts []uint32) []uint32 {
+		if len(counts) == 0 || len(counts) == len(a.Positions) || len(a.Positions) == 0 {
+			return counts
 		}
+		return protocol.SpreadCounts(counts, uint32(len(a.Positions)))
+	}
+	weightedCounts, unweightedCounts = spreadCounts(weightedCounts), spreadCounts(unweightedCounts)
+	for index := range a.Positions {
+		a.Positions[index].InheritedCount = int(protocol.GetPositionCount(weightedCounts, index))
+		a.Positions[index].UnweightedInheritedCount = int(protocol.GetPositionCount(unweightedCounts, index))
 	}
 }
 

@@ -144,3 +144,28 @@ func TestQuotaPagesCoverEverySharedRelayOnce(t *testing.T) {
 	require.Zero(t, second.NextRelayId)
 	require.Len(t, slices.Concat(first.Quotas, second.Quotas), 30)
 }
+
+func TestNewCounterKeepsUnweightedSubscribersInTheQuota(t *testing.T) {
+	s := audiencetest.NewSponsor(2, 8)
+	subscribers := slices.Concat(s.AddSubscribers(2, 1, 1000), s.AddSubscribers(18, 2, 0))
+	s.RunTick(s.Routes, s.Now)
+	var records []*apiv1.Stream
+	for _, report := range s.ListDueReports(1, s.Routes) {
+		records = append(records, &apiv1.Stream{
+			Id: report.StreamId, SubscriberCounts: report.SubscriberCounts, UnweightedCoveredCounts: report.UnweightedCoveredCounts, UnweightedSubscriberCount: report.UnweightedCount,
+		})
+	}
+	require.NotEmpty(t, records[1].UnweightedCoveredCounts)
+	s.RestartCounter(records...)
+	s.RunTick(s.Routes, s.Now)
+	for _, report := range s.ListDueReports(1, s.Routes) {
+		require.NotEqualValues(t, 2, report.StreamId, "the ledger's audience of stream 2 is unchanged")
+	}
+	s.Now++
+	for _, subscriber := range subscribers[:12] { // A renewal replaces an inherited subscription.
+		s.Subscribe(subscriber)
+	}
+	s.RunTick(s.Routes, s.Now)
+	subscribers = append(subscribers, s.AddSubscribers(20, 1, 1000)...)
+	require.Len(t, slices.DeleteFunc(subscribers, func(subscriber *audiencetest.Subscriber) bool { return subscriber.Ticket.BestEffort }), 30)
+}

@@ -128,10 +128,10 @@ func (c *Counter) addStreamLoadLocked(route *apiv1.StreamRoute) (deliveries floa
 		load, weightedCount := c.openLoadLocked(relay), protocol.GetPositionCount(reported.subscriberCounts, index)
 		load.AddStream(float64(weightedCount), reported.messagesPerEpoch)
 		if a == nil {
-			load.ticketCount += int(weightedCount)
+			load.ticketCount += int(weightedCount + protocol.GetPositionCount(reported.unweightedCoveredCounts, index))
 		} else {
 			position := a.Positions[index]
-			load.ticketCount += position.BilledCount + position.FreeCount + position.ReleasedCount + position.InheritedCount
+			load.ticketCount += position.GetCoveredCount() + position.ReleasedCount
 		}
 		deliveries += float64(weightedCount) * float64(reported.messagesPerEpoch)
 	}

@@ -73,14 +73,12 @@ func (a *streamAudience) setPositionCount(positionCount int) {
 	if len(a.Positions) == positionCount {
 		return
 	}
-	var inheritedCounts []uint32
+	var weightedCounts, unweightedCounts []uint32
 	for _, position := range a.Positions {
-		inheritedCounts = append(inheritedCounts, uint32(position.InheritedCount))
+		weightedCounts, unweightedCounts = append(weightedCounts, uint32(position.InheritedCount)), append(unweightedCounts, uint32(position.UnweightedInheritedCount))
 	}
 	a.Stream, a.bestEffortCount = weighting.NewStream(positionCount), 0
-	for index, count := range protocol.SpreadCounts(inheritedCounts, uint32(positionCount)) {
-		a.Positions[index].InheritedCount = int(count)
-	}
+	a.setInheritedCounts(weightedCounts, unweightedCounts)
 	for _, held := range a.subscriptions {
 		a.countSubscription(held, 1)
 	}
@@ -126,10 +124,15 @@ func (a *streamAudience) removeSubscription(subscriber identity.PublicKey) {
 
 // removeInherited reports whether a subscriber with a ticket from before the counter's start was among the inherited ones.
 func (a *streamAudience) removeInherited(slot protocol.Slot) bool {
-	position := a.getPosition(slot)
-	wasInherited := position.InheritedCount > 0
-	position.InheritedCount = max(0, position.InheritedCount-1)
-	return wasInherited
+	switch position := a.getPosition(slot); {
+	case position.InheritedCount > 0:
+		position.InheritedCount--
+	case position.UnweightedInheritedCount > 0:
+		position.UnweightedInheritedCount--
+	default:
+		return false
+	}
+	return true
 }
 
 // removeExpired also measures the shares. reportedPercent stands as coveredPercent while the limits of inherited
@@ -166,7 +169,7 @@ func (a *streamAudience) getWeightedCounts() (counts, coveredCounts []uint32, un
 	counts, coveredCounts = make([]uint32, len(a.Positions)), make([]uint32, len(a.Positions))
 	for index, position := range a.Positions {
 		counts[index] = uint32(position.GetWeightedCount())
-		coveredCounts[index] = uint32(position.BilledCount+position.InheritedCount+position.FreeCount) - counts[index]
+		coveredCounts[index] = uint32(position.GetCoveredCount()) - counts[index]
 		unweightedCount += coveredCounts[index]
 	}
 	if unweightedCount == 0 {

@@ -26,6 +26,8 @@ type Position struct {
 	ReleasedCount int
 	// InheritedCount subscriptions are from before the issuer's start, and have neither renewed nor left.
 	InheritedCount int
+	// UnweightedInheritedCount further ones count only toward the relay's quota.
+	UnweightedInheritedCount int
 
 	// The shares of BilledCount and FreeCount that count, as of the last Stream.UpdateWeights.
 	billedWeight, freeWeight, freeReportWeight float64
@@ -50,6 +52,11 @@ func (p Position) GetReportWeight(isBilled bool) float64 {
 // GetWeightedCount returns the subscriber count to report to the ledger.
 func (p Position) GetWeightedCount() int {
 	return p.InheritedCount + int(math.Round(p.billedWeight*float64(p.BilledCount)+p.freeWeight*float64(p.FreeCount)))
+}
+
+// GetCoveredCount returns the unreleased subscriptions, whatever their weight.
+func (p Position) GetCoveredCount() int {
+	return p.BilledCount + p.FreeCount + p.InheritedCount + p.UnweightedInheritedCount
 }
 
 // Stream counts one stream's subscriptions.
