@@ -114,9 +114,9 @@ scenarios: build
 	@scenarios/run-all $(SCENARIOS)
 
 # Runs the scripts of open bugs as expected failures. Needs root, iproute2, nftables, btrfs-progs, jq and python3. BUGS selects scripts.
-known-bugs: build
+known-bugs: build out/releases/77964582/streamjury
 	cd web/subscriber && npm ci && npm run build
-	@test/reproductions/run $(BUGS)
+	@RELEASE_BINARY=$(CURDIR)/out/releases/77964582/streamjury test/reproductions/run $(BUGS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.
 robustness: build $(foreach commit,07b094b a889453 befb9ec 77964582,out/releases/$(commit)/streamjury)

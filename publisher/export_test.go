@@ -93,6 +93,9 @@ func (p *Publisher) CloseAndGetServiceEnd() time.Time {
 	return time.UnixMilli(endMs)
 }
 
+// IsTimeConfirmed reports whether the publisher may date its service.
+func (p *Publisher) IsTimeConfirmed() bool { return p.isTimeConfirmed() }
+
 // CloseAndSaveServiceAgain returns the number of positions whose service the publisher has dated until its closure, and the number
 // that one more tick dates.
 func (p *Publisher) CloseAndSaveServiceAgain(id StreamID) (firstCount, secondCount int) {

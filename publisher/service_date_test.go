@@ -31,6 +31,7 @@ func TestEndedServiceIsDatedOnce(t *testing.T) {
 	publishedAt := time.Now()
 	require.NoError(t, n.publishConfirmed(sender, "b"))
 	n.ledger.WaitUntil("every relay's service grows", func() bool { return sender.CountServiceAfter(n.stream, publishedAt) >= relayCount })
+	n.ledger.WaitUntil("the publisher's time is confirmed, without which it dates nothing", sender.IsTimeConfirmed)
 	firstCount, secondCount := sender.CloseAndSaveServiceAgain(n.stream)
 	require.Positive(t, firstCount)
 	require.Zero(t, secondCount)
