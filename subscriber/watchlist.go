@@ -224,6 +224,19 @@ func (w *Watchlist) getLastValuesPositions() map[string]lastValuesPosition {
 	return positions
 }
 
+// GetStatus says why no message of a stream arrives. It returns false while the stream has no subscription.
+func (w *Watchlist) GetStatus(streamName string) (_ Status, exists bool) {
+	w.mutex.Lock()
+	selected := w.followers[streamName]
+	w.mutex.Unlock()
+	if selected != nil {
+		if subscription := selected.subscription.Load(); subscription != nil {
+			return subscription.GetStatus(), true
+		}
+	}
+	return Status{}, false
+}
+
 // ListingStatus describes the listings of one wildcard.
 type ListingStatus struct {
 	// HasSucceeded is true once an issuer has listed the wildcard, even without a stream.

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,6 +20,8 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 var lossNotice = regexp.MustCompile(`^(\d+) messages through sequence \d+ may be lost`)
@@ -152,12 +155,12 @@ func (h *inputHistory) waitUntilAccounted(countsStored bool) {
 
 func TestInputHistory(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, "moved", "headers", "evicted", "stolen", "backlog", "retained", "taken", "late", "late/closed", "dead", "Z\u00fcrich")
+	n := startNetwork(t, "moved", "headers", "evicted", "stolen", "backlog", "retained", "taken", "late", "late/closed", "dead", "Z\u00fcrich", "routed")
 	n.runSubtests(t, map[string]func(*testing.T, *network){
 		"KeyChange": testKeyChange, "RouteOutsidePublish": testRouteOutsidePublish, "StatusHeader": testStatusHeader, "Eviction": testEviction,
 		"ForeignPullRequest": testForeignPullRequest, "OperatorsConsumer": testOperatorsConsumer, "FullRetainedTable": testFullRetainedTable,
 		"TakeoverWithoutReplies": testTakeoverWithoutReplies, "ClosedStream": testClosedStream, "DeadConnection": testDeadConnection,
-		"UnicodeForm": testUnicodeForm,
+		"UnicodeForm": testUnicodeForm, "ChangedRoutes": testChangedRoutes,
 	})
 }
 
@@ -256,7 +259,8 @@ func testOperatorsConsumer(t *testing.T, n *network) {
 
 func testFullRetainedTable(t *testing.T, n *network) {
 	h, flags := newDurableHistory(t, n, "retained", jetstream.StreamConfig{})
-	n.startGateway("retained-writer", append(flags, "--retain", ">")...)
+	g := n.startGateway("retained-writer", append(flags, "--retain", ">")...)
+	h.storeInput("small", nil)
 	waitUntil(t, "the table is full", func() bool {
 		for range 10 {
 			h.storeInput(strings.Repeat("x", 16_000), nil)
@@ -264,6 +268,36 @@ func testFullRetainedTable(t *testing.T, n *network) {
 		return h.hasFailure("retained values")
 	})
 	h.waitUntilAccounted(false)
+
+	// No publisher could accept this larger value of a retained subject.
+	_, err := h.client.Publish(t.Context(), h.inputs[0], make([]byte, 16<<10))
+	require.NoError(t, err)
+	waitUntil(t, "the larger value is reported", func() bool {
+		_, hasExited := g.GetExitCode()
+		require.False(t, hasExited)
+		return slices.ContainsFunc(h.listFailures(), func(failure document) bool { return failure.NATSSubject == h.inputs[0] })
+	})
+	h.storeInput("", nil)
+	h.waitUntilAccounted(false)
+}
+
+// testChangedRoutes restarts a gateway whose source no client may change.
+func testChangedRoutes(t *testing.T, n *network) {
+	flags := []string{"--publish", "routed", "--subscribe", n.getURL("routed", "routed"), "--jetstream-source", "FEED"}
+	for _, prefix := range []string{"eq", "fx"} {
+		g := n.startGateway("routed", append(flags, "--nats-route", prefix+".>=routed")...)
+		g.waitForSubscriptions(t, 1)
+		connection := connectNATS(t, g.natsAddress)
+		nextMessage := subscribeNATS(t, connection, "streamjury.out.routed._."+prefix+".1")
+		client, _ := jetstream.New(connection, jetstream.WithDefaultTimeout(waitTimeout))
+		source, err := client.Stream(t.Context(), "FEED")
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{"streamjury.in.>", prefix + ".>"}, source.CachedInfo().Config.Subjects)
+		require.NoError(t, connection.Publish(prefix+".1", []byte(prefix)))
+		require.Equal(t, prefix, string(nextMessage().Data))
+		g.Signal(syscall.SIGTERM)
+		require.Zero(t, g.waitForExit(t))
+	}
 }
 
 func testTakeoverWithoutReplies(t *testing.T, n *network) {
@@ -316,10 +350,25 @@ func testDeadConnection(t *testing.T, n *network) {
 
 func testUnicodeForm(t *testing.T, n *network) {
 	const decomposed = "Zu\u0308rich"
-	g := n.startGateway("unicode", "--publish", decomposed, "--nats-route", "feed="+decomposed)
+	g := n.startGateway("unicode", "--publish", decomposed, "--nats-route", "feed="+decomposed, "--subscribe", n.getURL("dead", "Z\u00fcrich"))
 	for _, name := range []string{decomposed, "Z\u00fcrich"} {
 		requirePost(t, http.StatusOK, g.httpURL+url.PathEscape(name), "")
 	}
+
+	var getErr, latestErr error
+	response, err := http.Head(g.httpURL + url.PathEscape(decomposed))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		getErr = errors.New(response.Status)
+	}
+	expectedfailure.Require(t, "decomposed-name-is-unknown", getErr, "404")
+	reply, err := connectNATS(t, g.natsAddress).Request("streamjury.latest."+decomposed, nil, waitTimeout)
+	require.NoError(t, err)
+	if text := reply.Header.Get("Streamjury-Error"); text != "" {
+		latestErr = errors.New(text)
+	}
+	expectedfailure.Require(t, "decomposed-name-is-unknown", latestErr, "watchlist has no stream")
 }
 
 // TestInputWithoutMajority fills the HTTP API with POSTs that cannot be confirmed, and then stops the gateway under a feed.

@@ -22,6 +22,8 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const forwardedMetric = `streamjury_gateway_nats_events_total{kind="message"}`
@@ -266,6 +268,7 @@ func testSinceReconnection(t *testing.T, n *network) {
 	releasedID, _, _ := strings.Cut(id, "@")
 	for suffix, lastID := range map[string]string{
 		"?since=2200-01-01T00:00:00Z": id, "*?since=2200-01-01T00:00:00Z": wildcardID, "?after=" + id: "", "?since=1h": releasedID, "*?since=1h": "watchlist",
+		"*?since=2200-01-01T00:00:00Z&after=" + wildcardID: "", "*?after=watchlist": "", "*?since=2200-01-01T00:00:00Z&after=since:1&after=" + wildcardID: "",
 	} {
 		require.Equal(t, "missed", openEvents(t, url+suffix, lastID)("message").Payload, suffix)
 	}
@@ -300,7 +303,10 @@ func testManyLatestRequests(t *testing.T, n *network) {
 		for ; reply.Header.Get("Streamjury-Sequence") != ""; reply = nextReply() {
 			values[reply.Header.Get("Streamjury-Subject")] = string(reply.Data)
 		}
-		require.Equal(t, sequence, reply.Header.Get("Streamjury-End"), "round %d: %v", round, reply.Header)
+		if strings.Contains(reply.Header.Get("Streamjury-Error"), "may be lost") { // On an overloaded host no majority of relays may answer in time.
+			reply.Header.Del("Streamjury-Error")
+		}
+		require.Equal(t, nats.Header{"Streamjury-End": {sequence}}, reply.Header, "round %d", round)
 		expected[subject] = payload
 		require.Equal(t, expected, values, "round %d", round)
 		if payload == "" || subject == "plain" {
@@ -338,7 +344,7 @@ func testForgery(t *testing.T, n *network) {
 	connection := connectNATS(t, g.natsAddress, nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { denials <- err }))
 	for _, subject := range []string{
 		"$JS.API.STREAM.CREATE.copy", "$JS.API.STREAM.UPDATE.FEED", "$JS.API.STREAM.RESTORE.copy", "$JS.API.STREAM.DELETE.streamjury",
-		"$JS.API.STREAM.MSG.DELETE.streamjury", "$JS.API.CONSUMER.CREATE.$MQTT_msgs.copy", "$MQTT.msgs.streamjury.out.forged._",
+		"$JS.API.STREAM.MSG.DELETE.streamjury", "$JS.API.CONSUMER.CREATE.$MQTT_msgs.copy", "$MQTT.msgs.streamjury.out.forged._", "$SYS.REQ.USER.INFO",
 	} {
 		require.NoError(t, connection.Publish(subject, nil))
 		waitUntil(t, subject+" is refused", func() bool { return len(denials) > 0 })
@@ -353,4 +359,28 @@ func testForgery(t *testing.T, n *network) {
 	var replay feed
 	followReplay(t, client, "forged", &replay)
 	waitUntil(t, "a client can read the replay", func() bool { return len(replay.listEvents()) > 0 })
+
+	forged, err := connection.SubscribeSync("streamjury.out.forged._.reply")
+	require.NoError(t, err)
+	require.NoError(t, connection.PublishRequest("$JS.API.INFO", forged.Subject, nil))
+	var violation error
+	if message, err := forged.NextMsg(waitTimeout); err == nil {
+		violation = fmt.Errorf("unsigned message on %s: %s", message.Subject, message.Data)
+	}
+	expectedfailure.Require(t, "jetstream-reply-forges-output", violation, "account_info_response")
+}
+
+func TestReadinessWithoutRelays(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "quotes")
+	g := n.startGateway("reader", "--subscribe", n.getURL("quotes", "quotes"))
+	g.waitForSubscriptions(t, 1)
+	for _, relay := range n.relays {
+		relay.Stop()
+	}
+	g.waitUntilUnready(t, "no relay accepts")
+	for _, relay := range n.relays {
+		require.NoError(t, relay.Start())
+	}
+	g.waitUntilReady(t) // A stream without a publisher is no failure of the gateway.
 }

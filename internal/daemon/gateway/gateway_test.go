@@ -210,3 +210,10 @@ func TestStoreErrorOfEmbeddedServerStopsGateway(t *testing.T) {
 	logger.Errorf("JetStream stream '%s > %s' critical write error: %v", "$G", "streamjury", syscall.ENOSPC)
 	require.ErrorContains(t, context.Cause(ctx), syscall.ENOSPC.Error())
 }
+
+func TestSourceCannotBeReplayStream(t *testing.T) {
+	config := NATSConfig{Prefix: "streamjury", SourceStream: "streamjury"}
+	require.NoError(t, config.Validate(nil))
+	config.ReplayRetention = 1
+	require.ErrorContains(t, config.Validate(nil), "name of the replay stream")
+}

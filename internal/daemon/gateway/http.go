@@ -183,6 +183,11 @@ func cutSince(id string) (cursor, sinceDigits string) {
 	return id, sinceDigits
 }
 
+func isWatchlistID(id string) bool {
+	cursor, _ := cutSince(id)
+	return cursor == watchlistEventID
+}
+
 // parseWatchRequest returns the HTTP status of any error.
 func (g *gateway) parseWatchRequest(request *http.Request) (result subscriber.WatchRequest, status int, err error) {
 	pattern := request.PathValue("name")
@@ -191,6 +196,10 @@ func (g *gateway) parseWatchRequest(request *http.Request) (result subscriber.Wa
 	}
 	query, queryErr := url.ParseQuery(request.URL.RawQuery)
 	values, lastID := query["after"], request.Header.Get("Last-Event-ID")
+	if index := slices.IndexFunc(values, isWatchlistID); index >= 0 {
+		lastID = cmp.Or(lastID, values[index])
+		values = slices.Delete(values, index, index+1)
+	}
 	lastID, sinceDigits := cutSince(lastID)
 	if lastID != "" && lastID != watchlistEventID {
 		values = []string{lastID}

@@ -24,6 +24,8 @@ const (
 	pullExpiry    = 2 * time.Second
 	// pullTimeout is how long the server may be silent during a request, which a change of its leader loses.
 	pullTimeout = 5 * pullExpiry
+	// ownSourceDescription is stored, and distinguishes a source that a gateway has created from an operator's.
+	ownSourceDescription = "Input of streamjury gateway, which sets the subjects"
 )
 
 var errSourcePaused = errors.New("too many of its messages wait for their confirmation")
@@ -44,6 +46,21 @@ type sourceReader struct {
 	isCaughtUp bool
 }
 
+// openSourceStream creates a missing source where no client may, and keeps the subjects of that source equal to the input filters.
+func (n *natsInput) openSourceStream(ctx context.Context, client jetstream.JetStream) (jetstream.Stream, error) {
+	source, err := client.Stream(ctx, n.NATS.SourceStream)
+	if errors.Is(err, jetstream.ErrStreamNotFound) && n.protectsOutput() {
+		return client.CreateStream(ctx, jetstream.StreamConfig{
+			Name: n.NATS.SourceStream, Description: ownSourceDescription, Subjects: n.router.listFilters(), Retention: jetstream.WorkQueuePolicy,
+		})
+	} else if err != nil || source.CachedInfo().Config.Description != ownSourceDescription {
+		return source, err
+	}
+	config := source.CachedInfo().Config
+	config.Subjects = n.router.listFilters()
+	return client.UpdateStream(ctx, config)
+}
+
 // openSource rewinds the durable consumer to its first unacknowledged message. JetStream's own redelivery would come after
 // newer messages.
 func (n *natsInput) openSource(ctx context.Context) (_ *sourceReader, err error) {
@@ -54,12 +71,7 @@ func (n *natsInput) openSource(ctx context.Context) (_ *sourceReader, err error)
 		return nil, err
 	}
 	reader, name := &sourceReader{natsInput: n}, n.NATS.getJetStreamName()
-	if reader.source, err = client.Stream(ctx, n.NATS.SourceStream); errors.Is(err, jetstream.ErrStreamNotFound) && n.protectsOutput() {
-		// No client may create it.
-		config := jetstream.StreamConfig{Name: n.NATS.SourceStream, Subjects: n.router.listFilters(), Retention: jetstream.WorkQueuePolicy}
-		reader.source, err = client.CreateStream(ctx, config)
-	}
-	if err != nil {
+	if reader.source, err = n.openSourceStream(ctx, client); err != nil {
 		return nil, fmt.Errorf("open JetStream stream %q: %w", n.NATS.SourceStream, err)
 	}
 	config := jetstream.ConsumerConfig{Durable: name}

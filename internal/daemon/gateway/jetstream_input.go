@@ -19,8 +19,8 @@ var (
 	errSourceUnopened = errors.New("its consumer is not open yet")
 )
 
-// durableSession acknowledges a message only once it is confirmed. It terminates only one that is invalid, or whose stream is
-// absent. Any other message stays in the source, and stops the gateway if this publisher cannot confirm it.
+// durableSession acknowledges a message only once it is confirmed. It terminates only one that every publisher would refuse, or whose
+// stream is absent. Any other message stays in the source, and stops the gateway if this publisher cannot confirm it.
 type durableSession struct {
 	*natsInput
 	queues *inputQueues
@@ -77,8 +77,7 @@ func (s *durableSession) handleMessage(ctx context.Context, message *nats.Msg, s
 		s.reportFailure(failure)
 	}
 	handleFailure := func(err error) {
-		isOversized := errors.Is(err, publisher.ErrPayloadTooLarge) && len(message.Data) > publisher.MaxPayloadSize
-		if isOversized || errors.Is(err, publisher.ErrInvalidSubject) || errors.Is(err, errStreamAbsent) {
+		if errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject) || errors.Is(err, errStreamAbsent) {
 			report(err)
 			_ = message.Term() // An interruption ends the session.
 		} else if ctx.Err() == nil { // The consumer could never advance.

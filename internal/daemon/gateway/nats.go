@@ -37,8 +37,11 @@ type NATSConfig struct {
 	ReplayRetention time.Duration
 }
 
-// Validate checks the prefix, and that each route can lead to a stream that one of publishedNames selects.
+// Validate checks the prefix, the source's name, and that each route can lead to a stream that one of publishedNames selects.
 func (c NATSConfig) Validate(publishedNames []string) error {
+	if c.ReplayRetention > 0 && c.SourceStream == c.getJetStreamName() {
+		return fmt.Errorf("JetStream source %q has the name of the replay stream, expected another source or another NATS prefix", c.SourceStream)
+	}
 	for _, route := range c.Routes {
 		if len(publishedNames) > 0 && !slices.ContainsFunc(publishedNames, route.mayLeadTo) {
 			return fmt.Errorf("route %q leads to stream %q, which is not among the published streams %q", route.filter, route.streamTemplate, publishedNames)

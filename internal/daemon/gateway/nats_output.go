@@ -58,7 +58,7 @@ type outputSession struct {
 	// replay is nil unless JetStream stores the output.
 	replay        *replayWriter
 	streams       map[string]*outputStream
-	subscriptions subscriptionStatus
+	subscriptions *subscriptionStatus
 	// reused serves every message that core NATS takes, because PublishMsg keeps none.
 	reused         nats.Msg
 	reconnectCount uint64
@@ -174,7 +174,7 @@ func (s *outputSession) forwardEvents(ctx, deliveryContext context.Context, watc
 			}
 		}
 		cancel()
-		s.subscriptions.updateListings(watchlist)
+		s.subscriptions.pollWatchlist(watchlist)
 		s.next.cursors = watchlist.GetCursors()
 		select {
 		case checkpoints <- s.next:

@@ -87,13 +87,13 @@ func (a clientAuthenticator) Check(client server.ClientAuthentication) bool {
 func (g *gateway) protectsOutput() bool { return g.NATS.URL == "" && len(g.Watchlist.Sources) > 0 }
 
 // listDeniedFilters returns the subjects to which a client must not publish. What the server sends for a client is exempt from
-// permissions, so beside the output a client must not store messages, or read those that MQTT clients have stored.
+// permissions, so beside the output a client must not query the server, store messages, or read those that MQTT clients have stored.
 func (g *gateway) listDeniedFilters() []string {
 	filters := []string{g.NATS.Prefix + outputToken + ">"}
 	if !g.protectsOutput() {
 		return filters
 	}
-	if filters = append(filters, "$MQTT.>"); g.NATS.ReplayRetention == 0 && g.NATS.SourceStream == "" {
+	if filters = append(filters, "$MQTT.>", "$SYS.>"); g.NATS.ReplayRetention == 0 && g.NATS.SourceStream == "" {
 		return append(filters, "$JS.>")
 	}
 	for _, call := range []string{"CREATE", "UPDATE", "RESTORE", "SNAPSHOT", "DELETE", "PURGE", "MSG.DELETE"} {
