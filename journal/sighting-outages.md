@@ -28,3 +28,6 @@ It visits only the front of the list of present relays, which is ordered by the 
 ## What remains
 
 A partition that cuts off between 15% and half of the stake, with its publishers, and without free substitutes, is paid for `3 T`.
+
+If the sponsors close every stream of the missing relays during a partition, its outage ends after `3 T`, and a publisher that returns over `2 T` later has nothing to report to.
+Counting ended tenures as positions would pay that time, but delay the refunds of every network that shuts down by up to `288 T`.

@@ -16,13 +16,14 @@ const maxIsolationEpochs = 144
 // findSightingOutage implements pay.Ledger.FindSharedOutage. Stake that stays absent is dead after rules.WindowEpochs, unless it is
 // the majority: then the ledger may be the one that is cut off, and waits while that stake has positions that reports can pay.
 func (s *State) findSightingOutage() (maxRoundCount uint64, isOutage bool) {
-	unsighted := s.listUnsightedMembers()
+	unsighted := s.listUnsightedRelays()
 	keepRecent := func(epochCount int64) {
 		maxRoundCount = s.countRounds(epochCount * s.parameters.EpochMs)
 		unsighted = slices.DeleteFunc(unsighted, func(r *relay) bool { return s.header.SealedRound-r.ContactRound > maxRoundCount })
 	}
 	keepRecent(maxIsolationEpochs)
-	if sumStake(unsighted) > s.totals.memberStake/2 && slices.ContainsFunc(unsighted, func(r *relay) bool { return len(r.assignments) > 0 }) {
+	dormantStake := sumStake(slices.DeleteFunc(slices.Clone(unsighted), (*relay).isMember))
+	if sumStake(unsighted) > (s.totals.memberStake+dormantStake)/2 && slices.ContainsFunc(unsighted, func(r *relay) bool { return len(r.assignments) > 0 }) {
 		return maxRoundCount, true
 	}
 	if keepRecent(rules.WindowEpochs); s.exceedsColludingStake(unsighted) {
@@ -31,8 +32,9 @@ func (s *State) findSightingOutage() (maxRoundCount uint64, isOutage bool) {
 	return 0, false
 }
 
-// listUnsightedMembers returns the absent members, and those whose next sighting may leave a slot uncovered, which is so a little earlier.
-func (s *State) listUnsightedMembers() (unsighted []*relay) {
+// listUnsightedRelays returns the absent members, and those whose next sighting may leave a slot uncovered, which is so a little earlier.
+// It includes relays that have left the jury pool for their absence.
+func (s *State) listUnsightedRelays() (unsighted []*relay) {
 	for _, relayID := range s.absentRelays.getSorted() {
 		unsighted = append(unsighted, lookUp(s.relays, relayID))
 	}
@@ -46,5 +48,5 @@ func (s *State) listUnsightedMembers() (unsighted []*relay) {
 			unsighted = append(unsighted, r)
 		}
 	}
-	return slices.DeleteFunc(unsighted, func(r *relay) bool { return !r.isMember() || r.AwaitsFirstKeepalive })
+	return slices.DeleteFunc(unsighted, func(r *relay) bool { return !r.isMember() && !s.isListedAsAbsent(r) || r.AwaitsFirstKeepalive })
 }

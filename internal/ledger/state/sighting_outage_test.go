@@ -61,11 +61,20 @@ func TestThirdPartitionIsPaid(t *testing.T) {
 }
 
 func TestPartitionOfTwoRelaysIsPaid(t *testing.T) {
-	requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool {
-		runPartition(launchMeteredStream(network, 2), epochLength/2)
-		reportListedService(network)
-		return isPaidInFull(network)
-	})
+	for _, duration := range []time.Duration{epochLength / 2, 7 * epochLength} { // They leave the jury pool after three epochs.
+		requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool {
+			runPartition(launchMeteredStream(network, 2), duration)
+			reportListedService(network)
+			return isPaidInFull(network)
+		})
+	}
+}
+
+// Two of five relays have more than half of the stake that remains in the jury pool.
+func TestDormantMinorityIsNoOutage(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runOutage(network, 4*epochLength, 1, 2)
+	require.Empty(t, network.GetStatus().UnobservedPeriods)
 }
 
 func TestPaidPartitionIsNoUnpaidTime(t *testing.T) {
