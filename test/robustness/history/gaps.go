@@ -32,6 +32,8 @@ func checkGaps(h *History, report reportFunc) {
 			case slices.ContainsFunc(subscription.Gaps[:gapIndex], func(earlier Gap) bool { earlier.At = gap.At; return earlier == gap }):
 				report("subscription %d of %s got the gap %+v twice between two deliveries", index, subscription.Stream, gap)
 			case gap.IsUncertain && (h.spansUnknownEnd(subscription, gap) || h.isUnknownClosure(subscription.Stream, gap)):
+			case gap.IsUncertain && restoreIndex >= 0 && gapIndex == 0 && gap.DeliveryCount == 0 && subscription.ResumedAfter != nil:
+				// This one covers the restore's run. The publisher's registration gives another.
 			case gap.IsUncertain && restoreIndex >= 0:
 				restores = slices.Delete(restores, restoreIndex, restoreIndex+1)
 			default:

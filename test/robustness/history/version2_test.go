@@ -109,6 +109,15 @@ func restoreLedger(h *History) {
 	answerEachSecond(h, 0, 60)
 }
 
+// resumeAfterRestore gives a resumed subscription a gap at its start, and another after its first delivery.
+func resumeAfterRestore(h *History) {
+	restoreLedger(h)
+	h.Subscriptions[2] = &Subscription{
+		Stream: "s", SubscribedAt: 41 * time.Second, ResumedAfter: &h.Subscriptions[0].Deliveries[2], Deliveries: h.Subscriptions[0].Deliveries[3:],
+		Gaps: []Gap{{41 * time.Second, 0, 50, 51, true}, {time.Minute, 1, 51, 52, true}},
+	}
+}
+
 func answerEachSecond(h *History, startSecond, endSecond int) {
 	for second := startSecond; second < endSecond; second++ {
 		h.CaseReads = append(h.CaseReads, CaseRead{Call: newCall(1, second, second), Found: true})
@@ -228,6 +237,10 @@ var version2Changes = []struct {
 		},
 		func(h *History) { h.Faults[0].Kind = "ledger pause" },
 	},
+	{"gaps", "two gaps at a resumption after one restore", resumeAfterRestore, func(h *History) {
+		h.Subscriptions[2].Gaps = slices.Insert(h.Subscriptions[2].Gaps, 1, Gap{41 * time.Second, 0, 50, 52, true})
+	}},
+	{"gaps", "two gaps after a resumed subscription's first delivery", resumeAfterRestore, func(h *History) { h.Subscriptions[2].Gaps[0].DeliveryCount = 1 }},
 	{"gaps", "gap long after a restore", restoreLedger, func(h *History) { h.PublisherRuns[1].WriteTimes[1]++ }},
 	{"gaps", "gap after a clean restart while a majority answers", restartInLedgerFault, func(h *History) { h.CaseReads[0].Call = newCall(2, 0, 1) }},
 	{
