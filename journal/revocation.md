@@ -21,4 +21,4 @@ A ticket's tag is one AES block over its subscriber key, under a key of its acco
 
 - A relay tests each new connection against the keys of the last three days: 0.39 ms at the limit of 4,096 revocations.
 - A revocation changes the sponsor's record, so the ledger sends its routes to their watchers again. Revoke many accounts in one command.
-- An issuer whose cached view is older than its service key cannot read the list, and denies nobody until the ledger answers.
+- An issuer whose cached view is older than its service key reads the list with its stored account secret. Without that it [serves no account](bugs/fixed/stale-view-ignores-revocations.md) until the ledger answers.

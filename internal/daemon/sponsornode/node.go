@@ -161,9 +161,10 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 		}
 		d.issuer, err = issuer.New(issuer.Config{
 			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, Dial: config.Dial, ShardIndex: config.IssuerIndex, Access: config.Access, SecretStore: secrets,
-			ClaimFile:      filepath.Join(config.DataDirectory, "pending-claims.json"),
-			OnPeerCheck:    onPeerCheck,
-			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
+			AccountSecretFile: filepath.Join(config.DataDirectory, "account-secret"),
+			ClaimFile:         filepath.Join(config.DataDirectory, "pending-claims.json"),
+			OnPeerCheck:       onPeerCheck,
+			TicketLifetime:    config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
 		})
 		sentinelConfig.LocalIssuer = d.issuer.IssueSentinelTickets
 	}

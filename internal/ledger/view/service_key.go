@@ -17,7 +17,7 @@ func (v *View) AdoptServiceKey(endorsement []byte) {
 	}
 	sponsor := cached.GetOwnSponsor().CloneVT()
 	if !bytes.Equal(sponsor.Services.ServiceKey, key) {
-		sponsor.PreviousServiceKey = sponsor.Services.ServiceKey
+		sponsor.PreviousServiceKey, sponsor.Services.AccountSecret = sponsor.Services.ServiceKey, nil // Only the previous key decrypts it.
 	}
 	sponsor.Services.ServiceKey, sponsor.Services.Endorsement = key, endorsement
 	update := &apiv1.WatchUpdate{Version: cached.Version, Sponsors: []*apiv1.Sponsor{sponsor}}

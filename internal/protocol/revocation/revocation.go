@@ -81,6 +81,15 @@ func (s Secret) EncryptAccountSecret(secret AccountSecret) []byte {
 	return pad[:]
 }
 
+// NewEncryptedAccountSecret returns SponsorServices.account_secret for serviceKey.
+func NewEncryptedAccountSecret(sponsorKey identity.PrivateKey, serviceKey identity.PublicKey) ([]byte, error) {
+	secret, err := NewSponsorSecret(sponsorKey, serviceKey)
+	if err != nil {
+		return nil, err
+	}
+	return secret.EncryptAccountSecret(NewAccountSecret(sponsorKey)), nil
+}
+
 // DecryptAccountSecret reverses EncryptAccountSecret.
 func (s Secret) DecryptAccountSecret(encrypted []byte) (AccountSecret, error) {
 	if len(encrypted) != SecretSize {

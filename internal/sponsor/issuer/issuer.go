@@ -60,6 +60,8 @@ type Config struct {
 	SecretStore *secretstore.Store
 	// ClaimFile, when set, and the receipt logs in its directory keep what is not yet submitted across a crash.
 	ClaimFile string
+	// AccountSecretFile, when set, keeps revocations readable while View is older than ServiceKey.
+	AccountSecretFile string
 	// OnPeerCheck, when set, gets the target of each request for tickets from a stream peer. It must not block.
 	OnPeerCheck func(protocol.RelayID)
 
@@ -131,7 +133,9 @@ func New(config Config) (*Issuer, error) {
 	}
 	issuer.metrics = issuer.registerMetrics()
 	issuer.planner = granting.NewPlanner(granting.Config{ServiceKey: config.ServiceKey, EpochLength: epochLength, Counter: issuer.counter, Random: runtimeSource{}})
-	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}, listNames: newNameLister(nil)})
+	issuer.routes.Store(&routeTable{
+		streamsByName: map[string]protocol.StreamID{}, listNames: newNameLister(nil), revocations: revocationState{file: accountSecretFile{config.AccountSecretFile, config.Logger}},
+	})
 	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.
 	return issuer, nil
 }
