@@ -91,12 +91,10 @@ func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx con
 	if err != nil && !errors.Is(err, client.ErrNotFound) { // The transaction's rejection explains an unknown key.
 		return nil, err
 	}
-	if len(registered.GetServices().GetAccountSecret()) > 0 {
-		secret, err := revocation.NewSponsorSecret(sponsorKey, c.Service)
-		if err != nil {
+	if network.GetStatus().GetRulesVersion() >= revocation.MinRulesVersion {
+		if services.AccountSecret, err = revocation.NewEncryptedAccountSecret(sponsorKey, c.Service); err != nil {
 			return nil, err
 		}
-		services.AccountSecret = secret.EncryptAccountSecret(revocation.NewAccountSecret(sponsorKey))
 	}
 	services.Endorsement = registered.GetServices().GetEndorsement()
 	if _, err := ticket.VerifyEndorsement(services.Endorsement, sponsorKey.Public(), c.Service); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/revocation"
 	"github.com/streamjury/streamjury/internal/protocol/ticket"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
 )
@@ -112,7 +113,12 @@ func (f *files) launchNetwork(ctx context.Context, ledger *client.Client, getTim
 	if err := submit(f.admin, &apiv1.AdmitSponsor{SponsorKey: f.sponsor.Public().Bytes(), Name: "devnet"}); err != nil {
 		return err
 	}
+	accountSecret, err := revocation.NewEncryptedAccountSecret(f.sponsor, f.service.Public())
+	if err != nil {
+		return err
+	}
 	if err := submit(f.sponsor, &apiv1.SponsorServices{
+		AccountSecret:     accountSecret,
 		ServiceKey:        f.service.Public().Bytes(),
 		Endorsement:       ticket.EndorseServiceKey(f.sponsor, ledger.NetworkID(), f.service.Public(), 1),
 		IssuerAddresses:   []string{f.getAddress(issuerPort)},
@@ -133,7 +139,7 @@ func (f *files) launchNetwork(ctx context.Context, ledger *client.Client, getTim
 		}
 	}
 	// On a slow machine the ledger time can pass the launch time first; the caller then tries again.
-	err := submit(f.admin, &apiv1.LaunchNetwork{LaunchTimeMs: getTime().Add(launchDelay).UnixMilli()})
+	err = submit(f.admin, &apiv1.LaunchNetwork{LaunchTimeMs: getTime().Add(launchDelay).UnixMilli()})
 	if client.GetRejectionCode(err) == transaction.Malformed {
 		return nil
 	}

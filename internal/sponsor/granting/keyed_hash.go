@@ -9,6 +9,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/revocation"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 )
 
@@ -25,13 +26,18 @@ func NewHasher(serviceKey identity.PrivateKey) Hasher {
 	return Hasher{key: key}
 }
 
-// GetAccountID takes a token's subject, which is empty for public access.
-func (h Hasher) GetAccountID(subject string, subscriber identity.PublicKey) audience.AccountID {
+// GetAccountID takes a token's subject, which is empty for public access. The ID carries the account's limits, so it is
+// keyed with accountSecret, which outlasts service keys. That is nil if the sponsor has stored none.
+func (h Hasher) GetAccountID(accountSecret *revocation.AccountSecret, subject string, subscriber identity.PublicKey) audience.AccountID {
 	message := []byte("subject/" + subject)
 	if subject == "" {
 		message = append([]byte("key/"), subscriber[:]...)
 	}
-	hash := hmac.New(sha256.New, h.key)
+	key := h.key
+	if accountSecret != nil {
+		key = accountSecret[:] // The messages of its other uses start with "streamjury/".
+	}
+	hash := hmac.New(sha256.New, key)
 	hash.Write(message)
 	return audience.AccountID(binary.BigEndian.Uint64(hash.Sum(nil)))
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/revocation"
+	"github.com/streamjury/streamjury/internal/sponsor/audience"
+	"github.com/streamjury/streamjury/internal/sponsor/granting"
 )
 
 const testRevocationEnd = protocol.Timestamp(time.Hour / time.Millisecond)
@@ -44,4 +46,17 @@ func TestViewOlderThanTheServiceKeyAdmitsNoRevokedAccount(t *testing.T) {
 
 	state = started.update(newRevokingSponsor(t, identity.GenerateKey(), formerKey), serviceKey)
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(state.checkAccount("mallory", 1)), "the stored secret is another sponsor's")
+}
+
+func TestAccountIDOutlastsTheServiceKey(t *testing.T) {
+	getAccountID := func(sponsorKey identity.PrivateKey, subject string) audience.AccountID {
+		serviceKey := identity.GenerateKey()
+		state := revocationState{}.update(newRevokingSponsor(t, sponsorKey, serviceKey), serviceKey)
+		return granting.NewHasher(serviceKey).GetAccountID(state.accountSecret, subject, identity.GenerateKey().Public())
+	}
+	sponsorKey := identity.GenerateKey()
+	expected := getAccountID(sponsorKey, "alice")
+	require.Equal(t, expected, getAccountID(sponsorKey, "alice"))
+	require.NotEqual(t, expected, getAccountID(sponsorKey, "bob"))
+	require.NotEqual(t, expected, getAccountID(identity.GenerateKey(), "alice"))
 }

@@ -113,7 +113,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, tokens *tokenVeri
 	}
 	stream, claims := ticket.NewStream(i.network, route), tokens.claims
 	if tokens.account == 0 || claims.Subject == "" {
-		tokens.account = i.planner.GetAccountID(claims.Subject, subscriber)
+		tokens.account = i.planner.GetAccountID(routes.revocations.accountSecret, claims.Subject, subscriber)
 	}
 	planned := granting.Request{
 		Route: route, Scope: stream.Scope, Subscriber: subscriber, Account: tokens.account, WithholdingLimit: claims.WithholdingLimit,

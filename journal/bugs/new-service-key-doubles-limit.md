@@ -1,21 +1,0 @@
-# A new service key lets an account withhold more than its limit
-
-Status: open
-
-Known issue (Honest relays): In the epoch of a new service key, an account can withhold up to twice its limit.
-
-**Found by.** A tester of tickets and access, at 77964582. The IDs are those of the [lists for testers](../testing/README.md).
-
-- **Severity:** medium to low: a relay loses up to twice what the account may withhold, in one epoch for each replacement.
-- **Promise:** T20 (an account's receipts withhold at most its `withholding_limit` an epoch).
-- **Trigger:** one account with a limit of 5,000 has six subscriptions, and cannot reach its primary. The service key is replaced 4 s after an epoch's end, while that epoch's receipts arrive, and the only issuer restarts with its directory.
-- **Expected:** at most 5,000 is withheld in each epoch.
-- **Got:** 6,181 to 7,408 in each such epoch, and about 3,500 in another.
-- **Cause:** the account ID is a hash under the service key (internal/sponsor/granting/keyed_hash.go:24). The stored receipts keep the former ID, so `SumClaims` applies the limit to two accounts.
-- **Runs:** 3 of 3, and 6 of 6 replacements.
-- **Control:** the same restarts with the same key: at most 3,713.
-- **Proposed, untested:** key the ID with a secret that outlasts the service key, or take no more receipts for an epoch that has some under a former key.
-
-**Tried.** Nothing yet.
-
-**Test.** `tickets/new-service-key-doubles-limit` in test/reproductions, an expected failure.
