@@ -28,9 +28,11 @@ func TestEndedServiceIsDatedOnce(t *testing.T) {
 	n := startNetwork(t)
 	sender := n.openPublisher()
 	require.NoError(t, n.publishConfirmed(sender, "a"))
-	publishedAt := time.Now()
-	require.NoError(t, n.publishConfirmed(sender, "b"))
-	n.ledger.WaitUntil("every relay's service grows", func() bool { return sender.CountServiceAfter(n.stream, publishedAt) >= relayCount })
+	minEnd := time.Now().Add(2 * time.Millisecond) // Service within one millisecond gets no date.
+	n.ledger.WaitUntil("every relay's service grows", func() bool {
+		require.NoError(t, n.publishConfirmed(sender, "b"))
+		return sender.CountServiceAfter(n.stream, minEnd) >= relayCount
+	})
 	n.ledger.WaitUntil("the publisher's time is confirmed, without which it dates nothing", sender.IsTimeConfirmed)
 	firstCount, secondCount := sender.CloseAndSaveServiceAgain(n.stream)
 	require.Positive(t, firstCount)
