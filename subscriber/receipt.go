@@ -13,8 +13,12 @@ import (
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
-// maxReceiptAttempts at receiptWindow/maxReceiptAttempts apart end before the issuer stops accepting a receipt.
-const maxReceiptAttempts = 4
+const (
+	// maxReceiptAttempts are at least one interval of receiptWindow/maxReceiptAttempts apart.
+	maxReceiptAttempts = 4
+	// maxReceiptIntervals last 1.5 epochs, after which no counter accepts the receipt.
+	maxReceiptIntervals = 6 * maxReceiptAttempts
+)
 
 func (s *Subscription) signReceiptLocked(relay RelayID, service subscribercore.Service, receipt *apiv1.Receipt) *apiv1.Receipt {
 	now := s.getTime()
@@ -71,34 +75,51 @@ func (s *Subscription) submitReceipt(ctx context.Context, receipt *apiv1.Withhol
 	return true
 }
 
-// receiptSender spreads withholding receipts over time, because the epochs of all subscribers end at once.
-type receiptSender struct {
-	submit   func(context.Context, *apiv1.WithholdingReceipt) (isAnswered bool)
-	ctx      context.Context
-	cancel   context.CancelFunc
-	flushing chan struct{}
-	pending  sync.WaitGroup
+// getRenewalProgress reports whether the issuer has refused the last renewal, so that no further grant may come.
+func (s *Subscription) getRenewalProgress() (grantCount uint64, isRefused bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stats.Grants, findRefusal(s.renewal.err) != nil
 }
 
-func newReceiptSender(submit func(context.Context, *apiv1.WithholdingReceipt) bool) *receiptSender {
-	sender := &receiptSender{submit: submit, flushing: make(chan struct{})}
+// receiptSender spreads withholding receipts over time, because the epochs of all subscribers end at once.
+type receiptSender struct {
+	submit             func(context.Context, *apiv1.WithholdingReceipt) (isAnswered bool)
+	getRenewalProgress func() (grantCount uint64, isRefused bool)
+	ctx                context.Context
+	cancel             context.CancelFunc
+	flushing           chan struct{}
+	pending            sync.WaitGroup
+}
+
+func newReceiptSender(submit func(context.Context, *apiv1.WithholdingReceipt) bool, getRenewalProgress func() (uint64, bool)) *receiptSender {
+	sender := &receiptSender{submit: submit, getRenewalProgress: getRenewalProgress, flushing: make(chan struct{})}
 	sender.ctx, sender.cancel = context.WithCancel(context.Background())
 	return sender
 }
 
-// schedule submits receipt at a random time within receiptWindow.
+// schedule submits receipt at a random time within receiptWindow. A retry waits until an issuer has answered a renewal, so an
+// outage uses up no attempts.
 func (r *receiptSender) schedule(receipt *apiv1.WithholdingReceipt, receiptWindow time.Duration) {
 	r.pending.Go(func() {
+		var attemptCount int
+		var grantCountAtAttempt uint64
 		delay := rand.N(receiptWindow)
-		for range maxReceiptAttempts {
+		for range maxReceiptIntervals {
+			var isFlushing bool
 			select {
 			case <-time.After(delay):
 			case <-r.flushing:
-			}
-			if r.submit(r.ctx, receipt) {
-				return
+				isFlushing = true
 			}
 			delay = receiptWindow / maxReceiptAttempts
+			grantCount, isRefused := r.getRenewalProgress()
+			if attemptCount > 0 && grantCount == grantCountAtAttempt && !isRefused && !isFlushing {
+				continue
+			}
+			if attemptCount, grantCountAtAttempt = attemptCount+1, grantCount; r.submit(r.ctx, receipt) || attemptCount == maxReceiptAttempts {
+				return
+			}
 		}
 	})
 }

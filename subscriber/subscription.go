@@ -99,7 +99,7 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	s.issuer = client.issuers.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, request.Source.StreamName, s.key)
 	s.issuer.SetSource(request.Source.listFallbackAddresses(), request.Source.MinSerial)
 	s.issuer.UsesWebSocket = request.UseWebSocket
-	s.receipts = newReceiptSender(s.submitReceipt)
+	s.receipts = newReceiptSender(s.submitReceipt, s.getRenewalProgress)
 	s.queue.wake, s.queue.resumed.L, s.queue.freeBytes = make(signal, 1), &s.mutex, &client.freeBytes
 	s.queue.notify = s.wakeNextLocked
 	s.timer, s.renewal.longTicketTimer, s.statusLog.timer = timers.NewTimer(s.handleTimer), timers.NewTimer(s.showDueLongTicket), timers.NewTimer(s.logStatus)

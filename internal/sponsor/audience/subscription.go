@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
 
 const (
 	// maxReceiptsPerEpoch bounds one subscription's receipts; it sends one for each relay that was its primary.
 	maxReceiptsPerEpoch = 4
-	// maxEarlierPrimaries covers the two epochs whose receipts the counter accepts at once.
-	maxEarlierPrimaries = 2 * maxReceiptsPerEpoch
+	// maxOpenEpochs is the number of epochs whose receipts a counter accepts at once after its start.
+	maxOpenEpochs       = rules.ReportEpochs + 1
+	maxEarlierPrimaries = maxOpenEpochs * maxReceiptsPerEpoch
 )
 
 // AccountID is a keyed hash of a token's subject, or of the subscriber key for public access.
@@ -40,8 +42,8 @@ type subscription struct {
 	billedWeight float64
 	// receiptRightProbability is the chance with which it last drew the right to send receipts, or 0 if it never has.
 	receiptRightProbability float64
-	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
-	claims [2]claimedTime
+	// claims is indexed by the epoch modulo maxOpenEpochs.
+	claims [maxOpenEpochs]claimedTime
 	// successor is the subscription that has renewed this one, or nil.
 	successor *subscription
 }
@@ -67,7 +69,7 @@ type claimedTime struct {
 }
 
 func (s *subscription) openClaims(epoch protocol.Epoch) *claimedTime {
-	claimed := &s.claims[epoch%2]
+	claimed := &s.claims[epoch%maxOpenEpochs]
 	if claimed.epoch != epoch {
 		*claimed = claimedTime{epoch: epoch}
 	}

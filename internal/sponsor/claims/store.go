@@ -3,6 +3,7 @@
 package claims
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/sponsor/audience"
 	"github.com/streamjury/streamjury/internal/sponsor/withholding"
 )
@@ -45,6 +47,8 @@ type Store struct {
 	isLoading bool
 	// isUnsaved is true while the claim file lacks a change.
 	isUnsaved bool
+	// startedAt is the time of the first tick or receipt.
+	startedAt protocol.Timestamp
 	state
 }
 
@@ -103,17 +107,25 @@ func (s *Store) getSchedule(launchTime protocol.Timestamp) protocol.EpochSchedul
 	return protocol.EpochSchedule{LaunchTime: launchTime, Length: protocol.GetEpochLength(s.config.Parameters)}
 }
 
-// GetFirstOpenEpoch returns the oldest epoch whose receipts are due at now. Subscribers send them within a quarter of an
-// epoch of its end, and retry for as long again.
-func GetFirstOpenEpoch(schedule protocol.EpochSchedule, now protocol.Timestamp) protocol.Epoch {
-	return max(1, schedule.GetEpoch(now.Add(-schedule.Length/2)))
+// getFirstOpenEpoch returns the oldest epoch whose receipts are due at now. Subscribers send them within a quarter of an
+// epoch of its end, and retry once an issuer answers. An epoch therefore closes only after half an epoch of this Store's
+// own time, but at the latest when half an epoch remains in which the ledger takes its claims.
+func (s *Store) getFirstOpenEpoch(schedule protocol.EpochSchedule, now protocol.Timestamp) protocol.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startedAt = cmp.Or(s.startedAt, now)
+	delay := schedule.Length / 2
+	if now.Sub(s.startedAt) < delay {
+		delay = rules.ReportEpochs*schedule.Length - delay
+	}
+	return max(1, schedule.GetEpoch(now.Add(-delay)))
 }
 
 // RunTick follows each tick of counter. It records the loads, and weighs the epochs that are complete. A standby records
 // them too, in memory, so that it can weigh the receipts of an epoch that another counter began.
 func (s *Store) RunTick(counter *audience.Counter, routes audience.Routes, status *apiv1.NetworkStatus, now protocol.Timestamp) {
 	schedule := s.getSchedule(protocol.Timestamp(status.GetLaunchTimeMs()))
-	epoch := schedule.GetEpoch(now)
+	epoch, firstOpenEpoch := schedule.GetEpoch(now), s.getFirstOpenEpoch(schedule, now)
 	tick, loads, isKnown := counter.MeasureLoads(routes, status, epoch, now)
 	if !isKnown {
 		return
@@ -122,7 +134,7 @@ func (s *Store) RunTick(counter *audience.Counter, routes audience.Routes, statu
 	if epoch > 0 && counter.IsCounting() && (len(tick.Changes) > 0 || slices.ContainsFunc(loads, hasBilledSubscriber)) {
 		s.files.appendEntry(epoch, logEntry{Tick: newLoggedTick(tick, loads)})
 	}
-	s.weighEpochs(GetFirstOpenEpoch(schedule, now)-1, max(1, schedule.GetEpoch(protocol.Timestamp(status.GetTimeMs())))-1)
+	s.weighEpochs(firstOpenEpoch-1, max(1, schedule.GetEpoch(protocol.Timestamp(status.GetTimeMs())))-1)
 }
 
 func (s *Store) recordTick(epoch protocol.Epoch, tick withholding.Tick, routes audience.Routes, loads []withholding.StreamLoad) {
@@ -160,7 +172,7 @@ func (s *Store) CheckLoaded() error {
 // AcceptReceipt takes a verified receipt of subscriber, and the current route of its stream. It returns once the receipt is stored.
 func (s *Store) AcceptReceipt(counter *audience.Counter, receipt *apiv1.WithholdingReceipt, subscriber identity.PublicKey, current *apiv1.StreamRoute, launchTime, now protocol.Timestamp) error {
 	schedule, epoch := s.getSchedule(launchTime), protocol.Epoch(receipt.GetEpoch())
-	if epoch > schedule.GetEpoch(now) || epoch < GetFirstOpenEpoch(schedule, now) {
+	if epoch > schedule.GetEpoch(now) || epoch < s.getFirstOpenEpoch(schedule, now) {
 		return fmt.Errorf("epoch %d is not open to receipts in epoch %d", epoch, schedule.GetEpoch(now))
 	}
 	if err := s.CheckLoaded(); err != nil {
@@ -247,7 +259,7 @@ func (s *Store) ListDueBatches(isCounting bool, now protocol.Timestamp) []*apiv1
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	schedule := s.getSchedule(s.launchTime)
-	firstWaitingEpoch := GetFirstOpenEpoch(schedule, now.Add(-schedule.Length/4))
+	firstWaitingEpoch := schedule.GetEpoch(now.Add(-schedule.Length/2 - schedule.Length/4))
 	return slices.DeleteFunc(slices.Clone(s.batches), func(batch *apiv1.WithholdPay) bool {
 		return !isCounting && protocol.Epoch(batch.GetEpoch()) >= firstWaitingEpoch
 	})

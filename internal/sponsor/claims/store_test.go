@@ -412,3 +412,23 @@ func TestReceiptCountsForTheGrantedPrimaryAfterANewRelayCount(t *testing.T) {
 	f.runTicks(traffic.TicksPerEpoch)
 	require.InDelta(t, rules.WithholdingMultiplier*testEpochLength.Milliseconds()/100, f.store.ListBatches()[0].Claims[0].LossMs, 1)
 }
+
+func TestRestartedCounterTakesTheReceiptsOfItsOutage(t *testing.T) {
+	const epochTicks = traffic.TicksPerEpoch
+	for _, test := range []struct{ outageTicks, openTicks int }{{epochTicks * 7 / 10, epochTicks / 2}, {epochTicks * 5 / 4, epochTicks/4 - 1}} {
+		f := newClaimFixture(t)
+		submitReceipt := func(outageLength time.Duration) error {
+			return f.store.AcceptReceipt(f.Counter, f.newOutageReceipt(testEpochLength, outageLength), f.subscriber.Key, f.Routes[1], f.launchTime, f.Now)
+		}
+		f.runTicks(2 * epochTicks)
+		f.Now = f.Now.Add(time.Duration(test.outageTicks) * traffic.GetTickInterval(testEpochLength))
+		f.crashCounter()
+		f.runTicks(test.openTicks - 1)
+		require.NoError(t, submitReceipt(time.Minute))
+		f.runTicks(1)
+		require.ErrorContains(t, submitReceipt(2*time.Minute), "no unclaimed time")
+		f.runTicks(1)
+		require.ErrorContains(t, submitReceipt(2*time.Minute), "not open")
+		require.InDelta(t, 60_000, f.sumOutageMs(), 1, "outage of %d ticks", test.outageTicks)
+	}
+}

@@ -21,7 +21,7 @@ const (
 	MaxTicketLifetime = revocation.KeyPeriod
 	// DefaultMaxAccountSubscriptions bounds one account's subscriptions that count on one stream.
 	DefaultMaxAccountSubscriptions = 64
-	// DefaultMaxSubscriptions bounds the subscriptions that the counter holds, which take about 430 bytes each.
+	// DefaultMaxSubscriptions bounds the subscriptions that the counter holds, which take about 460 bytes each.
 	DefaultMaxSubscriptions = 16_000_000
 )
 

@@ -9,8 +9,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// historyEpochs covers an epoch and the time until it closes.
-const historyEpochs = 2
+const (
+	// historyEpochs covers an epoch and the longest time until it closes, because a forgotten route change excuses nothing.
+	historyEpochs = 3
+	// closedStreamEpochs covers an epoch and the usual time until it closes. A forgotten stream's receipts claim nothing.
+	closedStreamEpochs = 2
+)
 
 // routeChange is a change of a stream's keys or of a position's holder. The publisher, the relays and the subscribers
 // learn of it at different times, and the loss from that is no relay's fault. It has propagated once the ledger has

@@ -147,7 +147,9 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	for _, history := range t.histories { // A closed stream is not among loads, and has lost all of its holders.
 		history.recordRemovals(tick.Now, observed)
 	}
-	maps.DeleteFunc(t.histories, func(_ protocol.StreamID, history *routeHistory) bool { return t.isExpired(history.seenAt) })
+	maps.DeleteFunc(t.histories, func(_ protocol.StreamID, history *routeHistory) bool {
+		return tick.Now.Sub(history.seenAt) > closedStreamEpochs*t.epochLength
+	})
 }
 
 func (e *epochRecord) recordStream(slot int, load StreamLoad) {

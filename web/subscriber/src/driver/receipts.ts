@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { AccessError } from "../api.js";
 import type { Claim, RelayId } from "../core/event.js";
 import { drawStatedLoss, maxUint32, type Service } from "../core/loss_policy.js";
 import { type Receipt, ReceiptSchema, type WithholdingReceipt, WithholdingReceiptSchema } from "../generated/streamjury/v1/ticket_pb.js";
@@ -11,8 +12,10 @@ import { getTime, Timer } from "./clock.js";
 import type { GrantKeeper } from "./grant_keeper.js";
 import type { IssuerSession } from "./issuer.js";
 
-/** These attempts, within a quarter of an epoch, end before the issuer stops accepting a receipt. */
+/** These attempts are at least one interval of a sixteenth of an epoch apart. */
 const maxReceiptAttempts = 4;
+/** These intervals last 1.5 epochs, after which no counter accepts the receipt. */
+const maxReceiptIntervals = 6 * maxReceiptAttempts;
 const transportFailures = [Code.Unknown, Code.Unavailable, Code.DeadlineExceeded];
 
 /** What a subscription states about one relay. */
@@ -21,6 +24,14 @@ export interface Statement {
   service: Service;
   head: Sequence;
   dialedAt: Time | undefined;
+}
+
+/** What remains of one receipt's limits. */
+interface RetryState {
+  attemptLimit: number;
+  intervalLimit: number;
+  /** The arrival of the grant that the last attempt used. */
+  grantReceivedAt?: Time;
 }
 
 /** Signs probe answers and loss reports, and sends withholding receipts. */
@@ -51,32 +62,38 @@ export class Receipts {
     const stated = drawStatedLoss(loss, this.keeper.credentials.grant.message.minReceiptMillionths, Math.random());
     if (!stated) return;
     const receipt = create(WithholdingReceiptSchema, { ...stated, relayId, epoch: BigInt(epoch), durationMs: convertToMs(duration) });
-    this.scheduleReceipt(receipt, Math.random(), maxReceiptAttempts);
+    this.scheduleReceipt(receipt, Math.random(), { attemptLimit: maxReceiptAttempts, intervalLimit: maxReceiptIntervals });
   }
 
   /** Submits the scheduled receipts at once. It is the last call. */
   async flushReceipts(): Promise<void> {
     this.isFlushed = true;
-    await Promise.all([this.submitted, ...Array.from(this.scheduled.keys(), (receipt) => this.submitReceipt(receipt, 1))]);
+    await Promise.all([this.submitted, ...Array.from(this.scheduled.keys(), (receipt) => this.submitReceipt(receipt, { attemptLimit: 1, intervalLimit: 1 }))]);
   }
 
-  private scheduleReceipt(receipt: WithholdingReceipt, windowShare: number, attemptLimit: number): void {
-    const timer = new Timer(() => (this.submitted = this.submitted.then(() => this.submitReceipt(receipt, attemptLimit))));
+  private scheduleReceipt(receipt: WithholdingReceipt, windowShare: number, retry: RetryState): void {
+    const timer = new Timer(() => (this.submitted = this.submitted.then(() => this.submitReceipt(receipt, retry))));
     timer.schedule(getTime() + (windowShare * this.keeper.credentials.grant.epochLength) / 4);
     this.scheduled.set(receipt, timer);
   }
 
-  private async submitReceipt(receipt: WithholdingReceipt, attemptLimit: number): Promise<void> {
+  /** A retry waits until an issuer has answered a renewal, so an outage uses up no attempts. */
+  private async submitReceipt(receipt: WithholdingReceipt, retry: RetryState): Promise<void> {
     this.scheduled.get(receipt)?.cancel();
     if (!this.scheduled.delete(receipt)) return;
-    try {
-      await this.issuer.submitReceipt(receipt);
-      this.counters.withholdingReceiptCount++;
-    } catch (cause) {
-      if (this.isFlushed || attemptLimit === 1 || !transportFailures.includes(ConnectError.from(cause).code)) return;
-      this.keeper.refreshGrant("urgent"); // The next attempt goes to an issuer that answers, and knows the subscription.
-      this.scheduleReceipt(receipt, 1 / maxReceiptAttempts, attemptLimit - 1);
+    const { receivedAt } = this.keeper.credentials.grant;
+    if (receivedAt !== retry.grantReceivedAt || this.keeper.error instanceof AccessError || this.isFlushed) {
+      try {
+        await this.issuer.submitReceipt(receipt);
+        this.counters.withholdingReceiptCount++;
+        return;
+      } catch (cause) {
+        if (this.isFlushed || --retry.attemptLimit === 0 || !transportFailures.includes(ConnectError.from(cause).code)) return;
+        this.keeper.refreshGrant("urgent"); // The next attempt goes to an issuer that answers, and knows the subscription.
+        retry.grantReceivedAt = receivedAt;
+      }
     }
+    if (--retry.intervalLimit > 0) this.scheduleReceipt(receipt, 1 / maxReceiptAttempts, retry);
   }
 
   private async signReceipt({ relayId, service, head, dialedAt }: Statement, purpose: Pick<Receipt, "nonce"> | Pick<Receipt, "reportRight">): Promise<Receipt> {
