@@ -25,6 +25,7 @@ relays that had a reservation at a closure. The indexer copies each change into 
 An amount is the plain difference to the previous epoch. Dividing it between unpaid time and a closure would be an estimate again.
 
 Clients compare the whole answers of two nodes. A node therefore keeps the old inference until rules 5 are active, when no older release can be a member.
+It also keeps it afterwards for the earlier epochs, whose answers [must not change](bugs/fixed/activation-changes-past-answers.md).
 
 ## Cost
 

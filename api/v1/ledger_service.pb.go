@@ -2887,7 +2887,7 @@ type Earning struct {
 	// Parallel to stream_ids, with include_stream_names.
 	StreamNames []string `protobuf:"bytes,110,rep,name=stream_names,json=streamNames,proto3" json:"stream_names,omitempty"`
 	// Filled on request: those stream_changes that cost the most since the previous epoch, and then the sum of all other streams.
-	// Before the activation of rules 5 a node infers them from the amounts.
+	// For an epoch before rules 5 a node infers them from the amounts.
 	Reductions []*PayReduction `protobuf:"bytes,111,rep,name=reductions,proto3" json:"reductions,omitempty"`
 	// With include_streams: the StreamChanges of the settlement that name the relay, without amounts.
 	StreamChanges []*PayReduction `protobuf:"bytes,140,rep,name=stream_changes,json=streamChanges,proto3" json:"stream_changes,omitempty"`

@@ -78,7 +78,8 @@ func (a *Archive) getTotalsBefore(book Book, timeMs int64, recordCount uint64) (
 // GetStatement takes four lookups for a period of any length. The opening and closing amounts are the genesis plus the
 // movements, and any difference to the present holdings is reported. A network that began under rules 1 has no record of its
 // holdings at the upgrade, so its amounts are derived from the present ones. The period must not be negative or reversed.
-// It lists the balance, and each other holding that the key has had by the period's end.
+// It lists the holdings that the key has had by the period's end, or by the activation of rules 5 if that is later: earlier
+// rules list the present ones, and the activation must not change that.
 //
 // A period that is still open ends at present.TimeMs, or one millisecond later if it has a movement of that time.
 func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present) (_ *apiv1.AccountStatement, err error) {
@@ -103,6 +104,12 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 		period = &apiv1.Period{StartMs: min(period.StartMs, present.TimeMs), EndMs: present.TimeMs}
 	}
 
+	_, activationMs, activationErr := a.GetHistoryOnlyActivation()
+	atListing := atEnd
+	if err = errors.Join(err, activationErr); activationMs > period.EndMs {
+		atListing = getTotals(activationMs)
+	}
+
 	statement := &apiv1.AccountStatement{
 		Period: period, MovementCount: atEnd.movementCount - atStart.movementCount, WithheldPay: atEnd.withheldPay - atStart.withheldPay,
 	}
@@ -114,7 +121,7 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 		}
 		_, isListed := present.Holdings[kind]
 		if present.RulesVersion >= figures.HistoryOnlyRulesVersion {
-			isListed = kind == apiv1.HoldingKind_HOLDING_KIND_BALANCE || derivedAmount != 0 || len(atEnd.listChanges(totals{}, kind)) > 0
+			isListed = derivedAmount != 0 || atListing.hasHolding(kind)
 		}
 		if !isListed {
 			continue
@@ -125,6 +132,23 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 		})
 	}
 	return statement, err
+}
+
+// hasHolding counts a relay's stake, bond and held pay from the first movement of any of them, as figures.GetHoldings does.
+func (t *totals) hasHolding(kind apiv1.HoldingKind) bool {
+	kinds := []apiv1.HoldingKind{apiv1.HoldingKind_HOLDING_KIND_STAKE, apiv1.HoldingKind_HOLDING_KIND_BOND, apiv1.HoldingKind_HOLDING_KIND_HELD_PAY}
+	if !slices.Contains(kinds, kind) {
+		kinds = []apiv1.HoldingKind{kind}
+	}
+	return kind == apiv1.HoldingKind_HOLDING_KIND_BALANCE ||
+		slices.ContainsFunc(kinds, func(related apiv1.HoldingKind) bool { return len(t.listChanges(totals{}, related)) > 0 })
+}
+
+// GetHistoryOnlyActivation returns the first epoch under figures.HistoryOnlyRulesVersion, and the time of that activation.
+// Both are 0 if the history has no such activation.
+func (a *Archive) GetHistoryOnlyActivation() (epoch uint64, timeMs int64, err error) {
+	value, err := a.getValue(encodeKey(activationTable, figures.HistoryOnlyRulesVersion))
+	return decodeNumber(value, 0), int64(decodeNumber(value, 1)), err
 }
 
 // GetBooksStartMs returns the time at which the network activated rules 2, or 0 if it has not or began with them.

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -248,6 +249,9 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 	case *apiv1.Event_RulesActivated:
 		if kind.RulesActivated.Version == 2 {
 			w.progress.BooksStartMs = event.TimeMs
+		}
+		if version := kind.RulesActivated.Version; version >= figures.HistoryOnlyRulesVersion {
+			w.set(encodeKey(activationTable, uint64(version)), encodeNumbers(kind.RulesActivated.Epoch, uint64(event.TimeMs)))
 		}
 	case *apiv1.Event_RelayChanged: // Rules 1 record no movement for a forfeit.
 		if kind.RelayChanged.Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED {

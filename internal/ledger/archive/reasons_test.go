@@ -126,6 +126,16 @@ func TestReasonsAreThoseThatSettlementsRecord(t *testing.T) {
 			"4680 less from 2 streams, as that epoch included back pay",
 			"",
 		}},
+		"maintenance after back pay": {ampleFunding, func(n explainedNetwork) {
+			n.reportOutage(7 * time.Minute)
+			n.AdvanceEpochs(1)
+			n.spendInMaintenance(5*time.Minute, func() {})
+		}, []string{
+			"ledger down for 7m0s; 4680 less from 2 streams",
+			"includes back pay for 6m30s of earlier epochs",
+			"in maintenance for 5m0s; 8280 less from 2 streams",
+			"",
+		}},
 		"empty deposit": {9000, func(explainedNetwork) {}, []string{
 			`600 less from stream "quotes", whose deposit ran out; 1 of 2 streams underfunded`,
 			`600 less from stream "quotes", whose deposit ran out; 1 of 2 streams underfunded`,
@@ -170,6 +180,41 @@ func TestStreamsBeyondThreeAreSummed(t *testing.T) {
 	n.AdvanceEpochs(1)
 	require.Equal(t, `6000 less from stream "steady", which closed; 1200 less from stream "quotes", which closed; `+
 		`200 less from stream "b", which closed; 100 less from 1 other stream`, n.explainEpochs(t, 1)[2])
+}
+
+// unchargedStreams makes the inference name each reduction as a closure.
+type unchargedStreams struct{ streamNames }
+
+func (unchargedStreams) GetCharge(*apiv1.Stream, uint64) *apiv1.StreamCharge { return nil }
+
+func (unchargedStreams) GetStream(id uint32) *apiv1.Stream {
+	stream := streamNames{}.GetStream(id)
+	stream.Settings.PayPerEpoch, stream.Settings.RelayCount = 1, 1
+	return stream
+}
+
+func TestEachEpochIsExplainedByItsOwnRules(t *testing.T) {
+	t.Parallel()
+	n := newExplainedNetwork(t, 4, 600_000)
+	n.AdvanceEpochs(1)
+	n.closeQuotes()
+	n.MustSubmit(statetest.Admin, &apiv1.ActivateRules{Version: 5})
+	n.AdvanceEpochs(1)
+	n.MustSubmit(statetest.Sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 2, PayPerEpoch: new(uint64(29_900))}}})
+	n.AdvanceEpochs(2)
+
+	books, closeBooks := openArchive(t, vfs.NewMem(), n.ledger)
+	defer closeBooks()
+	books.Enqueue(0, uint64(len(n.ledger.outcomes)))
+	require.NoError(t, books.WaitUntilCurrent(t.Context()))
+	firstRecordedEpoch, _, err := books.GetHistoryOnlyActivation()
+	require.NoError(t, err)
+	require.EqualValues(t, 3, firstRecordedEpoch)
+	earnings, _, err := books.ListEarnings(&apiv1.EpochRange{}, archive.Page{Size: 100}, n.GetRelay(1))
+	require.NoError(t, err)
+	figures.AddReductionsByRules(earnings, 0, firstRecordedEpoch, reasonEpochLength.Milliseconds(), unchargedStreams{})
+	require.Equal(t, []string{`1200 less than in the previous epoch from stream "quotes", which closed`}, figures.ExplainEarning(earnings[1]))
+	require.Equal(t, []string{`20 less than in the previous epoch from stream "steady", which lowered the pay of a position`}, figures.ExplainEarning(earnings[3]))
 }
 
 func TestRules4RecordNoCauses(t *testing.T) {

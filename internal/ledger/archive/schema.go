@@ -38,6 +38,7 @@ const (
 	removedIndexTable                    // (Selector, ID) -> nothing
 	dealTable                            // (session of a key generation, record index) -> nothing
 	epochGroupTable                      // (epoch, relay ID / relaysPerValue) -> nothing, for each group of earningTable or courtEventTable
+	activationTable                      // (rules version from 5 on) -> first epoch, time
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to

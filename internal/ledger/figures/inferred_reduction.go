@@ -8,7 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// Until HistoryOnlyRulesVersion is active, a node must give the answers of the fourth release, which infers reductions from amounts.
+// For an epoch before HistoryOnlyRulesVersion, a node gives the answers of the fourth release, which infers reductions from amounts.
 
 const (
 	// ReductionContextEpochs is the number of earlier epochs on which an earning's reductions depend.

@@ -3,12 +3,20 @@ package figures
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
 // maxNamedReductions bounds the lookups of names for one earning.
 const maxNamedReductions = 3
+
+// AddReductionsByRules applies AddInferredReductions to the epochs before firstRecordedEpoch, and AddReductions to the others.
+func AddReductionsByRules(earnings []*apiv1.Earning, contextCount int, firstRecordedEpoch uint64, epochMs int64, history StreamHistory) {
+	inferredCount := sort.Search(len(earnings), func(index int) bool { return earnings[index].Epoch >= firstRecordedEpoch })
+	AddInferredReductions(earnings[:inferredCount], contextCount, epochMs, history)
+	AddReductions(earnings, max(contextCount, inferredCount), history)
+}
 
 // AddReductions takes one relay's earnings of consecutive epochs, which must list their streams, and changes none of the first
 // contextCount. Each amount is a difference to the previous epoch, and each cause is one that a settlement has recorded.
@@ -30,6 +38,11 @@ func AddReductions(earnings []*apiv1.Earning, contextCount int, history StreamHi
 // hasComparableStreams is false for an abridged settlement, and where an ejection is the one cause.
 func hasComparableStreams(earning *apiv1.Earning) bool {
 	return !earning.Abridged && !earning.IsAfterEjection && earning.EjectionVerdict == apiv1.Verdict_VERDICT_UNSPECIFIED
+}
+
+func paysWholeEpoch(earning *apiv1.Earning) bool {
+	payment := earning.Payment
+	return max(payment.GetUnpaidMs(), payment.GetUndecidedMs(), payment.GetCarriedUnpaidMs(), earning.UnobservedMs) == 0
 }
 
 func getStreamAmounts(earning *apiv1.Earning) map[uint32]uint64 {
@@ -67,7 +80,8 @@ func listReductions(previous, current *apiv1.Earning) (reductions []*apiv1.PayRe
 			others.Amount, others.StreamCount = others.Amount+getDecrease(id), others.StreamCount+1
 		}
 	}
-	if previous.Payment.GetCauses().GetBackPaidMs() > 0 {
+	// The sum has a cause only if no other can have contributed to it.
+	if previous.Payment.GetCauses().GetBackPaidMs() > 0 && len(causes) <= maxNamedReductions && paysWholeEpoch(current) {
 		others.Cause = apiv1.ReductionCause_REDUCTION_CAUSE_BACK_PAY
 	}
 	if others.Amount > uint64(others.StreamCount) { // Rounding moves one unit between the relays of a stream.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -38,8 +39,9 @@ func (h *streamHistory) GetCharge(stream *apiv1.Stream, epoch uint64) (found *ap
 	return found
 }
 
-// addReductions takes the same consecutive epochs of each relay in turn.
-func (s *service) addReductions(events *archive.Archive, relays []*apiv1.Relay, earnings []*apiv1.Earning) error {
+// addReductions takes the same consecutive epochs of each relay in turn. Each epoch is explained as the rules that settled
+// it do. events must include the activation of rulesVersion.
+func (s *service) addReductions(events *archive.Archive, rulesVersion uint32, relays []*apiv1.Relay, earnings []*apiv1.Earning) error {
 	if len(earnings) == 0 {
 		return nil
 	}
@@ -49,16 +51,14 @@ func (s *service) addReductions(events *archive.Archive, relays []*apiv1.Relay, 
 	if earlier.FirstEpoch < first {
 		preceding, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relays...)
 	}
-	var rulesVersion uint32
-	s.ledger.read(func(ledger *state.State) { rulesVersion = ledger.GetRulesVersion() })
+	firstRecordedEpoch, activationMs, err := events.GetHistoryOnlyActivation()
+	if activationMs == 0 && rulesVersion < figures.HistoryOnlyRulesVersion {
+		firstRecordedEpoch = math.MaxUint64
+	}
 	precedingCount, epochCount := len(preceding)/len(relays), len(earnings)/len(relays)
 	for index := range relays {
 		own := slices.Concat(preceding[index*precedingCount:][:precedingCount], earnings[index*epochCount:][:epochCount])
-		if rulesVersion >= figures.HistoryOnlyRulesVersion {
-			figures.AddReductions(own, precedingCount, history)
-		} else {
-			figures.AddInferredReductions(own, precedingCount, s.getCalendar().EpochMs, history)
-		}
+		figures.AddReductionsByRules(own, precedingCount, firstRecordedEpoch, s.getCalendar().EpochMs, history)
 	}
-	return history.err
+	return cmp.Or(err, history.err)
 }

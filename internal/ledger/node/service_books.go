@@ -162,6 +162,8 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 	calendar := s.getCalendar()
 	joinEpochs := getRecords(relays, func(relay *apiv1.Relay) uint64 { return calendar.GetEpoch(relay.JoinedAtMs) })
 	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), slices.Min(joinEpochs)), LastEpoch: request.Epochs.GetLastEpoch()}
+	var rulesVersion uint32
+	s.ledger.read(func(ledger *state.State) { rulesVersion = ledger.GetRulesVersion() })
 	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) (selected []*apiv1.Earning, _ uint64, _ error) {
 		page.Size = max(1, page.Size/len(relays))
 		listed, nextCursor, err := events.ListEarnings(epochs, page, relays...)
@@ -172,7 +174,7 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 			selected = append(selected, slices.DeleteFunc(slices.Clone(own), func(earning *apiv1.Earning) bool { return earning.Epoch < joinEpochs[index] })...)
 		}
 		if err == nil && request.IncludeReductions {
-			err = s.addReductions(events, relays, listed)
+			err = s.addReductions(events, rulesVersion, relays, listed)
 		}
 		return selected, nextCursor, err
 	})

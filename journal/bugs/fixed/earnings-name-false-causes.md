@@ -12,6 +12,6 @@ or that closed during a maintenance, was not named.
 
 **Fix.** Under rules 5 the settlement [records the causes](../../recorded-causes.md), and each amount is a plain difference.
 
-**Cost.** See there. An epoch that was settled before rules 5 names no stream.
+**Cost.** See there. An epoch that was settled before rules 5 keeps its estimated causes.
 
 **Test.** `TestReasonsAreThoseThatSettlementsRecord` in internal/ledger/archive, and `TestPages` in internal/cli/dashboard for the empty deposit.
