@@ -116,3 +116,62 @@ func TestSalvageReadsTheColdDirectoryAtItsNewPath(t *testing.T) {
 	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(1), movedVolume, t.TempDir(), slog.New(slog.DiscardHandler), io.Discard)
 	require.NoError(t, err)
 }
+
+func TestSalvageTakesTheSubdirectoryThatADamagedLayoutDoesNotName(t *testing.T) {
+	l := startColdLedger(t)
+	forEachNode(l.StopNode, 1, 2, 3)
+	salvageFrom := func(coldVolume string) error {
+		_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(1), coldVolume, t.TempDir(), slog.New(slog.DiscardHandler), io.Discard)
+		return err
+	}
+	for _, content := range [][]byte{make([]byte, 100), nil} {
+		require.NoError(t, os.WriteFile(filepath.Join(l.GetDirectory(1), "history", "layout-4096.v1"), content, 0o600))
+		require.ErrorContains(t, salvageFrom(l.volume), "set cold_directory to the node's own subdirectory")
+		require.NoError(t, salvageFrom(filepath.Join(l.volume, l.GetNodeKey(1).Public().FormatWithChecksum())))
+	}
+}
+
+// A bad sector stays with its file, so it ends when the operator moves that away.
+func TestDocumentedRecoveryFromEachUnreadableFile(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"replica/log", "replica/snapshot-", "history/records", "history/offsets", "history/hashes", "history/layout-"} {
+		t.Run(name, func(t *testing.T) {
+			var unreadablePath string
+			volume := t.TempDir()
+			l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
+				config.Retention = node.Retention{ColdDirectory: volume, Period: time.Hour}
+				require.NoError(t, os.MkdirAll(filepath.Join(volume, config.Key.Public().FormatWithChecksum()), 0o700))
+				path := unreadablePath
+				config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Path == path && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt) {
+						return &os.PathError{Op: "read", Path: path, Err: syscall.EIO}
+					}
+					return nil
+				}))
+			}})
+			l.Fund(l.account, 70)
+			l.requireBalance(70, 3)
+			l.WaitUntil("node 3 has written its layout file", func() bool {
+				paths, _ := filepath.Glob(filepath.Join(l.GetDirectory(3), "history", "layout-*.v1"))
+				return len(paths) > 0
+			})
+			l.StopNode(3)
+			paths, err := filepath.Glob(filepath.Join(l.GetDirectory(3), name+"*"))
+			require.NoError(t, err)
+			require.NotEmpty(t, paths)
+
+			unreadablePath = paths[0]
+			l.StartNode(3)
+			l.WaitUntil("node 3 has failed", func() bool { return l.HasFailed(3) })
+			err = l.TryStopNode(3)
+			require.ErrorContains(t, err, "read failed")
+			require.ErrorContains(t, err, unreadablePath)
+
+			require.NoError(t, os.Remove(unreadablePath))
+			require.NoError(t, os.RemoveAll(filepath.Join(l.GetDirectory(3), "replica")))
+			unreadablePath = ""
+			l.StartNode(3)
+			l.requireBalance(70, 3)
+		})
+	}
+}

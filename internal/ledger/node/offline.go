@@ -25,6 +25,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
 	replicastorage "github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
 // FirstLineageName names the lineage that starts at the genesis.
@@ -144,6 +145,28 @@ func checkDataDirectory(dataDirectory string) error {
 
 type offlineAction func(*machinestore.Machine, *replicastorage.Store) error
 
+// selectColdDirectory makes the cold segments of store readable. The recorded path ends with the node's public key, so this
+// needs no key file. If that path is lost, coldVolume must be the node's subdirectory itself.
+func selectColdDirectory(store *historystore.Store, coldVolume string) error {
+	switch recorded := store.GetColdDirectory(); {
+	case endsWithPublicKey(recorded) && coldVolume != "":
+		coldVolume = filepath.Join(coldVolume, filepath.Base(recorded))
+	case endsWithPublicKey(recorded) || store.CheckColdDirectory() == nil:
+		coldVolume = ""
+	case !endsWithPublicKey(coldVolume):
+		return fmt.Errorf("the history's layout file is damaged, and cold_directory is %q; set cold_directory to the node's own subdirectory for this command", coldVolume)
+	}
+	if err := store.UseColdDirectory(coldVolume); err != nil {
+		return err
+	}
+	return store.CheckColdDirectory()
+}
+
+func endsWithPublicKey(path string) bool {
+	_, err := identity.ParsePublicKey(filepath.Base(path))
+	return err == nil
+}
+
 // useStoppedNode runs action on the files of dataDirectory, which the caller has locked.
 func useStoppedNode(
 	initial *apiv1.Genesis, dataDirectory string, retention Retention, coldVolume string, action offlineAction,
@@ -153,13 +176,7 @@ func useStoppedNode(
 		return machinestore.HistorySummary{}, err
 	}
 	defer func() { err = errors.Join(err, ledger.Close()) }()
-	// The recorded path ends with the node's public key, so this needs no key file.
-	if recorded := ledger.GetHistory().GetColdDirectory(); coldVolume != "" && recorded != "" {
-		if err := ledger.GetHistory().UseColdDirectory(filepath.Join(coldVolume, filepath.Base(recorded))); err != nil {
-			return machinestore.HistorySummary{}, err
-		}
-	}
-	if err := ledger.GetHistory().CheckColdDirectory(); err != nil {
+	if err := selectColdDirectory(ledger.GetHistory(), coldVolume); err != nil {
 		return machinestore.HistorySummary{}, err
 	}
 	log, err := replicastorage.Open(vfs.Default, vfs.Default.PathJoin(dataDirectory, replicaDirectoryName), genesis.GetNetworkID(initial))

@@ -10,7 +10,9 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machinestore"
+	replicastorage "github.com/streamjury/streamjury/internal/ledger/replica/storage"
 )
 
 // The entries of a data directory.
@@ -43,7 +45,9 @@ func openStorage(config *Config) (_ *storage, err error) {
 		Members: config.Members,
 		Genesis: config.Genesis, FS: &coldVolumeFS{FS: config.FS, localDirectory: historyDirectory}, Directory: historyDirectory, Retention: config.Retention,
 	})
-	if err != nil {
+	if errors.Is(err, historystore.ErrUnreadable) { // Open reads only the layout file, which holds no more than the node's settings.
+		return nil, fmt.Errorf("%w: %w; start the node once that file is readable, or move it away", replicastorage.ErrUnreadable, err)
+	} else if err != nil {
 		return nil, err
 	}
 	opened.machine.GetHistory().RepairTimeout = repairTimeout

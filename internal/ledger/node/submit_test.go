@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -176,8 +177,12 @@ func TestConcurrentSubmissionsShareASignatureWhereTheRulesAllowIt(t *testing.T) 
 		for caller := range callerCount + 1 {
 			callers.Go(func() {
 				if caller == callerCount {
-					_, err := cluster.Client.Submit(cluster.NewContext(), identity.GenerateKey(), ledgertest.NewTransfer(recipient, 1))
-					assert.Equal(t, transaction.Unauthorized, client.GetRejectionCode(err))
+					// An attempt that times out leaves a copy pending, so the client cannot call that refusal final.
+					ctx, err := cluster.NewContext(), client.ErrOutcomeUnknown
+					for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+						_, err = cluster.Client.Submit(ctx, identity.GenerateKey(), ledgertest.NewTransfer(recipient, 1))
+					}
+					assert.Equal(t, transaction.Unauthorized, client.GetRejectionCode(err), "error: %v", err)
 					return
 				}
 				for range callCount {
@@ -197,15 +202,20 @@ func TestConcurrentSubmissionsShareASignatureWhereTheRulesAllowIt(t *testing.T) 
 		require.NoError(t, err)
 		var export bytes.Buffer
 		require.NoError(t, cluster.Client.Export(cluster.NewContext(), &export))
+		var recordIndexes []uint64
+		_, err = verifier.Verify(cluster.NewContext(), &export, verifier.Options{OnEvent: func(recordIndex uint64, _ *apiv1.Event) {
+			recordIndexes = append(recordIndexes, recordIndex)
+		}})
+		require.NoError(t, err)
+		// Inside OnEvent, these hundreds of sequential queries would share the timeout of Verify.
 		sharingCount := 0
-		_, err = verifier.Verify(cluster.NewContext(), &export, verifier.Options{OnEvent: func(recordIndex uint64, event *apiv1.Event) {
+		for _, recordIndex := range recordIndexes {
 			proof, err := cluster.Client.GetInclusionProof(cluster.NewContext(), recordIndex)
 			require.NoError(t, err)
 			if entry, _, _ := history.DecodeRecord(proof.Record); len(entry.GetTransaction().GetSignature()) > identity.SignatureSize {
 				sharingCount++
 			}
-		}})
-		require.NoError(t, err)
+		}
 		require.Equal(t, rulesVersion == 4, sharingCount > 0)
 	}
 }
