@@ -115,10 +115,14 @@ func TestWildcardFailsOverToAnIssuerThatItsSourceLacks(t *testing.T) {
 	require.Equal(t, "scores/1 first", n.readMessageEvent(watchlist))
 }
 
-// newStaleListingNetwork has the stream scores/1, of which only issuer 1 knows. Issuer 0 knows that it has lost the ledger.
+// newStaleListingNetwork has the stream scores/1, of which only issuer 1 knows. Issuer 0 knows that it has no contact with the ledger.
 func newStaleListingNetwork(t *testing.T) *watchedNetwork {
 	n := newWatchedNetwork(t)
-	n.cutIssuerFromLedger(0, func() {})
+	// Issuer 0 restarts from its cache, and never connects. An update in flight at a later cut would make a stale listing current again.
+	ledgerPath, cutLedgerPath := context.WithCancel(n.ctx)
+	cutLedgerPath()
+	n.cutIssuerDials(ledgerPath, 0, false)
+	n.waitForIssuers()
 	client := apiv1connect.NewIssuerServiceClient(http.DefaultClient, n.issuers[0].browserURL)
 	n.ledger.WaitUntil("the listing is stale", func() bool {
 		response, _ := client.ListAdmittedStreams(n.ctx, &apiv1.ListAdmittedStreamsRequest{Token: n.newToken(issuer.Claims{})})

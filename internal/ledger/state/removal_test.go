@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/transaction"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 var (
@@ -132,6 +134,34 @@ func TestSponsorKeepsOnlyItsLatestReleasedKeysAndThoseThatARouteLists(t *testing
 	for id := range uint32(74) {
 		require.Equal(t, id >= 10, network.IsKnownSigner(deriveStreamPublisher(id+2).Public()), "key of stream %d", id+2)
 	}
+}
+
+// A publisher that starts knows only its key and its streams' names, so it would publish to the other sponsor's stream.
+func TestForgottenPublisherKeyStaysWithItsSponsor(t *testing.T) {
+	network := launchNetworkWithRules(t, 5, 5, largeStake, newOrder("quotes", 5, 500, 1<<20))
+	network.MustSubmit(admin, &apiv1.AdmitSponsor{SponsorKey: owner.Public().Bytes(), Name: "other"})
+	newKeyedOrder := func(id uint32) *apiv1.StreamOrder {
+		order := newOrder(fmt.Sprint("stream ", id), 5, 500, 500)
+		order.Settings.PublisherKey = deriveStreamPublisher(id).Public().Bytes()
+		return order
+	}
+	takeKey := func(id uint32) string {
+		return network.Submit(owner, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{newKeyedOrder(id)}}).RejectionReason
+	}
+	for _, count := range []int{1, 64} {
+		for range count {
+			id := uint32(network.GetStreamCount() + 1)
+			network.CreateStreams(newKeyedOrder(id))
+			network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: id})
+		}
+		network.AdvanceEpochs(5)
+	}
+	require.Contains(t, takeKey(3), "belongs to sponsor 1")
+	var violation error
+	if takeKey(2) == "" {
+		violation = errors.New("another sponsor has a stream with the same key and name")
+	}
+	expectedfailure.Require(t, "later-publisher-serves-other-sponsor", violation, "same key and name")
 }
 
 // churn replaces 2% of the relays and of the streams in each epoch. Each stream has a publisher key of its own. A tenth of the relays miss a minute in each.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // runUnderRules4And5 pins the behavior of rules 4, which have the bug.
@@ -49,6 +51,25 @@ func TestRunOfARestoreOutlastsEveryLeaseUntilItIsDeclaredDead(t *testing.T) {
 		require.True(t, network.submitUpdate(sponsor, &apiv1.RunUpdate{StoppedThroughGeneration: restoredGeneration}))
 		require.False(t, runlog.MayConfirm(network.getLog().Runs[0], network.GetTime()))
 	})
+}
+
+func TestStreamThatIsCreatedAfterARestoreOutlastsTheLostOnesLease(t *testing.T) {
+	const lostMaxOffline = 24 * time.Hour
+	for delay, expectedViolation := range map[time.Duration]string{time.Minute: "ends before the lease", runlog.DefaultMaxOffline: "has no run"} {
+		network := runsNetwork{launchNetworkWithRules(t, 5, 5, largeStake, newOrder("quotes", 5, 500, 5000))}
+		restoredAt := network.GetTime()
+		network.RecordRestore(restoredAt)
+		network.SealAndReveal(restoredAt.Add(delay))
+		network.CreateStreams(newOrder("forgotten", 5, 500, 5000))
+		require.GreaterOrEqual(t, runlog.GetLastRun(network.getLog()).GetMaxOfflineMs(), lostMaxOffline.Milliseconds(), "a stream of the backup")
+		var violation error
+		if run := runlog.GetLastRun(network.GetStreamRuns(2).GetLog()); run == nil {
+			violation = errors.New("the stream has no run of the restore")
+		} else if run.MaxOfflineMs < lostMaxOffline.Milliseconds() {
+			violation = errors.New("the run of the restore ends before the lease")
+		}
+		expectedfailure.Require(t, "stream-after-restore-misses-lease", violation, expectedViolation)
+	}
 }
 
 func TestRouteStatesWhenTheOverlapOfAnEndedRunIsOver(t *testing.T) {

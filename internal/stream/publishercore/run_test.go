@@ -1,6 +1,7 @@
 package publishercore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -299,6 +301,29 @@ func TestProvisionalStandbyRegistersFirstAfterARestore(t *testing.T) {
 		w.advanceTime(4 * renumberingDelay)
 		require.Equal(t, []bool{expectsStandby, !expectsStandby}, []bool{running.IsSuperseded(), standby.IsSuperseded()}, "delay of %v", standbyDelay)
 	}
+}
+
+func TestIdlePublisherLeavesTheStreamToItsStandbyAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	running := w.startPublisher()
+	running.isCutOffFromLedger = true
+	w.advanceTime(2 * startMargin)
+	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	standby.isCutOffFromLedger = true
+	standby.publishAll("a")
+	runlog.RecordRestore(&w.log, protocol.NewTimestamp(w.now), runlog.DefaultMaxOffline.Milliseconds())
+	w.advanceTime(time.Second)
+	running.isCutOffFromLedger = false
+	running.requestLedger()
+	w.advanceTime(renumberingDelay / 2)
+	standby.isCutOffFromLedger = false
+	w.advanceTime(4 * renumberingDelay)
+	require.NotEqual(t, running.IsSuperseded(), standby.IsSuperseded())
+	var violation error
+	if standby.IsSuperseded() {
+		violation = errors.New("the publisher that started last is superseded")
+	}
+	expectedfailure.Require(t, "idle-publisher-wins-after-restore", violation, "started last is superseded")
 }
 
 func TestFullGenerationContinuesWithoutAGapOrProvisionally(t *testing.T) {

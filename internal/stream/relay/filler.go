@@ -28,7 +28,7 @@ var errPeerExhausted = errors.New("peer has sent what it retains of the range")
 type fillerState struct {
 	// floor excludes the history from before the relay's first frame, as far as no subscriber has asked for it.
 	floor protocol.Sequence
-	// refillEnd is the last message before the relay's first frame.
+	// refillEnd is the last message before the relay's first frame, or before a later one of its refill.
 	refillEnd protocol.Sequence
 	// isRunning is true during a round, and isDue when another must follow.
 	isRunning, isDue bool

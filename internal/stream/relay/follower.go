@@ -39,6 +39,8 @@ type followerState struct {
 	stalledPeers []uint32
 	// currentCount counts the followed peers that hear the publisher, and whose backlog has arrived.
 	currentCount int
+	// hasBeenCurrent is set by the first publisher link or current peer.
+	hasBeenCurrent bool
 	// dialCount and attempts are zero while the publisher link works.
 	dialCount int
 	attempts  followAttempts
@@ -84,8 +86,12 @@ func (r *route) listPeers(nodeKey identity.PublicKey) []*apiv1.RelayEndpoint {
 // checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back and timely.
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
+	f.hasBeenCurrent = f.hasBeenCurrent || st.hasPublisher || f.currentCount > 0
 	// After a change of the route, the publisher may not know of this relay yet.
 	isUrgent := f.isNeeded && !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
+	if st.mayBeOutdatedLocked() && st.needsRefillLocked() && len(f.cancelByPeer) == 0 { // The last peer has answered.
+		isUrgent, attempts.nextAt = true, time.Time{}
+	}
 	switch {
 	case st.hasPublisher && !st.isClosed && st.isPublisherLateLocked(now):
 		f.dialCount, *attempts = 0, followAttempts{}
@@ -233,7 +239,7 @@ func (p *followedPeer) confirmGapLocked() bool {
 		attempts.gapWitnesses = append(attempts.gapWitnesses, p.peer.GetRelayId())
 		attempts.delay, attempts.nextAt = 0, time.Time{}
 	}
-	return head == 0 || len(attempts.gapWitnesses) >= min(followedPeerCount, len(p.stream.listPeers()))
+	return head == 0 || p.stream.acceptsRefillGapLocked() || len(attempts.gapWitnesses) >= min(followedPeerCount, len(p.stream.listPeers()))
 }
 
 func (p *followedPeer) recordEndLocked(cause error) {

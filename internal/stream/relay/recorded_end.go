@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/platform/retry"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 )
 
 const (
@@ -59,6 +60,7 @@ func (s *Server) readRecordedEnds(ctx context.Context, streams []*stream) error 
 		st, proof := streams[index], runlog.GetEndProof(runs.GetLog())
 		st.mutex.Lock()
 		st.log.RecordedEnd, st.hasNoRun = proof, len(runs.GetLog().GetRuns()) == 0
+		st.lastRunID = wire.RunID(runlog.GetLastRun(runs.GetLog()).GetId())
 		st.mutex.Unlock()
 	}
 	return err

@@ -16,9 +16,22 @@ const (
 	maxRefillCount = 32
 )
 
-// needsRefillLocked reports whether the stream is empty, and has attempts left.
+// mayBeOutdatedLocked reports whether the log's frames come only from peers that may have missed the stream's last batches.
+func (st *stream) mayBeOutdatedLocked() bool {
+	run := st.log.GetRun()
+	return run.ID != 0 && !st.follower.hasBeenCurrent && (run.ID != st.lastRunID || !st.log.HasRunEnded())
+}
+
+// acceptsRefillGapLocked reports whether one peer's later frame suffices, because no subscriber would be given its gap.
+func (st *stream) acceptsRefillGapLocked() bool {
+	return st.mayBeOutdatedLocked() && !st.follower.isNeeded
+}
+
+// needsRefillLocked reports whether the stream is empty or may be outdated, and has attempts left. A confirmed batch may remain
+// on a single peer, so an outdated stream asks each.
 func (st *stream) needsRefillLocked() bool {
-	return st.log.GetRun().ID == 0 && st.follower.dialCount < followedPeerCount
+	dialCount := st.follower.dialCount
+	return st.log.GetRun().ID == 0 && dialCount < followedPeerCount || st.mayBeOutdatedLocked() && dialCount < len(st.listPeers())
 }
 
 // allowFollowLocked leaves the rate of followLimiter to the streams that have lost their publisher.
@@ -44,8 +57,10 @@ func (st *stream) isRefilling(now time.Time) bool {
 	switch gap, hasGap := st.log.FindGap(st.filler.floor); {
 	case !st.unassignedAt.IsZero() || st.hasNoRun || len(st.listPeers()) == 0:
 		return false
-	case st.log.GetRun().ID == 0:
-		return st.needsRefillLocked() || len(f.cancelByPeer) > 0 && now.Sub(f.dialedAt) < fillTimeout
+	case st.needsRefillLocked():
+		return true
+	case (st.log.GetRun().ID == 0 || st.mayBeOutdatedLocked()) && len(f.cancelByPeer) > 0 && now.Sub(f.dialedAt) < fillTimeout:
+		return true
 	default:
 		return st.filler.isRunning && hasGap && gap.Until <= st.filler.refillEnd
 	}

@@ -59,6 +59,8 @@ type stream struct {
 	hasHeardPublisher bool
 	// hasNoRun means that the ledger has shown the stream without any run, so it had no last values then.
 	hasNoRun bool
+	// lastRunID is that of the last run that the ledger had when the stream was assigned, or 0.
+	lastRunID wire.RunID
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
@@ -85,6 +87,7 @@ func newStream(server *Server, assigned *route) *stream {
 func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) relaycore.Outcome {
 	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
 	_, previousFrameCount := st.log.GetEmptyFrame()
+	isRefill := source == nil && st.acceptsRefillGapLocked()
 	appendFrame := st.log.Append
 	if source != nil {
 		appendFrame = st.log.AppendFromPublisher
@@ -106,6 +109,9 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 			if st.filler.floor = min(header.Previous, header.GetLastValuesCursor()); st.filler.floor < header.Previous {
 				st.requestFillLocked() // The last values outlast relays that restart one by one.
 			}
+		} else if outcome == relaycore.AcceptedAfterGap && isRefill {
+			st.filler.refillEnd = header.Previous
+			st.requestFillLocked()
 		} else if outcome == relaycore.AcceptedAfterGap {
 			st.server.gapCount.Add(1)
 			st.requestFillLocked()
