@@ -16,6 +16,8 @@
 7. Do the changed publisher, subscriber, link test and receipts hold under the faults, before the full size is paid for? A tenth, with the faults within 540 s.
 8. With [the changed audit](trials-and-machines.md), does the full size keep every promise? The same machines then repeat the two runs beyond the brief, so that all figures are of one commit.
 9. That run overloaded the counter with the first epoch's receipts, and joins waited meanwhile. Does sending them through the grant's issuer again end both? One host takes the receipts of the whole network, so only the full size shows it. The first 780 s suffice.
+10. Do rules 5, the repaired tickets and the fixes of last values, receipts and addresses keep every promise across real links? None has run between machines, where `ws://` is unauthenticated and packets cost most. A tenth for three epochs on 22 machines, which is also the control for the next question.
+11. What do the sequential search and the budgets for dials change in that same run?
 
 ## Every attempt
 All are single runs on VMs of 4 cores. [The benchmarks](../docs/benchmarks.md#the-main-job) have the results of those at a050a4fd.
