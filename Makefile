@@ -14,7 +14,7 @@ DIST_NAME = streamjury-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 dist:
 	rm -rf dist/$(DIST_NAME)
 	go build -trimpath -ldflags="$(RELEASE_LDFLAGS)" -o dist/$(DIST_NAME)/bin/ ./cmd/...
-	cp -R $(wildcard README.md LICENSE CHANGELOG.md) deploy docs scenarios dist/$(DIST_NAME)/
+	cp -R $(wildcard README.md LICENSE CHANGELOG.md CONTRIBUTING.md) deploy docs journal proto scenarios dist/$(DIST_NAME)/
 	tar -C dist -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 	@echo dist/$(DIST_NAME).tar.gz
 

@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. A relay that is absent for over an epoch can be ejected."
+          summary: "{{ $labels.instance }} does not answer. Read its log."
       - alert: StreamjuryDescriptorsLow
         expr: process_open_fds{job="streamjury"} / process_max_fds > 0.8
         for: 1m
@@ -74,12 +74,12 @@ groups:
       - alert: IssuerDeniesTokens
         expr: >-
           sum by (job) (increase(streamjury_issuer_denied_tokens_total[5m]))
-          / sum by (job) (increase(streamjury_issuer_tickets_total{outcome!="audit"}[5m])) > 0.5
-          and sum by (job) (increase(streamjury_issuer_denied_tokens_total[5m])) >= 20
+          / (sum by (job) (increase(streamjury_issuer_denied_tokens_total[5m])) + sum by (job) (increase(streamjury_issuer_tickets_total{outcome=~"issued|best_effort"}[5m]))) > 0.5
+          and max by (job) (increase(streamjury_issuer_denied_tokens_total[5m])) >= 20
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The issuers deny the tokens of {{ $value | humanizePercentage }} of the requests."
+          summary: "The issuers deny {{ $value | humanizePercentage }} of the tokens."
       - alert: IssuerGrantsBestEffort
         expr: >-
           sum by (job) (increase(streamjury_issuer_tickets_total{outcome="best_effort"}[30m]))
@@ -100,6 +100,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.setting }} of {{ $labels.instance }} belongs to another daemon."
+      - alert: SponsorAddressLost
+        expr: streamjury_sponsor_address_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The registered address for the {{ $labels.setting }} of {{ $labels.instance }} no longer leads to it."
       - alert: PublisherUnconfirmed
         expr: streamjury_publish_confirmation_delay_seconds > 30
         labels: {severity: critical}

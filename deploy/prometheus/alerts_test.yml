@@ -187,6 +187,18 @@ tests:
           - exp_labels: {instance: cut, severity: warning}
             exp_annotations: {summary: "cut has lost the ledger, so it learns of no route, revocation or problem."}
 
+  - name: a lost address alerts, and one failed probe does not
+    interval: 15s
+    input_series:
+      - {series: 'streamjury_sponsor_address_reachable{instance="blocked", setting="issuer_index"}', values: 1 0+0x8}
+      - {series: 'streamjury_sponsor_address_reachable{instance="busy", setting="issuer_index"}', values: 1+0x5 0 1 1 1}
+    alert_rule_test:
+      - alertname: SponsorAddressLost
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {instance: blocked, setting: issuer_index, severity: critical}
+            exp_annotations: {summary: "The registered address for the issuer_index of blocked no longer leads to it."}
+
   - name: denied tokens, best-effort tickets and two counters alert
     interval: 1m
     input_series:
@@ -199,6 +211,9 @@ tests:
       - {series: 'streamjury_issuer_tickets_total{job="good", outcome="refused"}', values: 0+10x40}
       - {series: 'streamjury_issuer_tickets_total{job="good", outcome="issued"}', values: 0+99x40}
       - {series: 'streamjury_issuer_tickets_total{job="good", outcome="best_effort"}', values: 0+1x40}
+      - {series: 'streamjury_issuer_denied_tokens_total{job="one lapsed customer"}', values: 0+0.2x40}
+      - {series: 'streamjury_issuer_tickets_total{job="one lapsed customer", outcome="refused"}', values: 0+2640x40}
+      - {series: 'streamjury_issuer_tickets_total{job="one lapsed customer", outcome="issued"}', values: 0+0x40}
       - {series: 'streamjury_issuer_is_counter{job="bad", instance="a"}', values: 1+0x40}
       - {series: 'streamjury_issuer_is_counter{job="bad", instance="b"}', values: 1+0x40}
       - {series: 'streamjury_issuer_is_counter{job="good", instance="a"}', values: 1+0x40}
@@ -208,7 +223,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {job: bad, severity: warning}
-            exp_annotations: {summary: "The issuers deny the tokens of 80% of the requests."}
+            exp_annotations: {summary: "The issuers deny 80% of the tokens."}
       - alertname: IssuerGrantsBestEffort
         eval_time: 35m
         exp_alerts:

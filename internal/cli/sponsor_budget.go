@@ -90,11 +90,15 @@ func (s *session) printBudget(id protocol.SponsorID) error {
 	}
 	monthMs := time.Date(now.Year(), now.Month()+1, 0, 0, 0, 0, 0, time.UTC).Day() * int(24*time.Hour/time.Millisecond)
 	monthPay := new(big.Int).Mul(new(big.Int).SetUint64(standing.PayPerEpoch), big.NewInt(int64(monthMs)))
+	monthPay.Div(monthPay, big.NewInt(network.Parameters.GetEpochMs()))
+	if limit := budget.GetMonthlyLimit(); limit > 0 && monthPay.Cmp(new(big.Int).SetUint64(limit)) > 0 {
+		fmt.Fprintf(s.streams.Error, "warning: monthly_limit %d is below pay_per_month %d, so the deposits can run out before the month ends\n", limit, monthPay)
+	}
 	return s.printRecord(output.NewRecord("monthly_limit", budget.GetMonthlyLimit()).
 		Add("runway_ms", budget.GetRunwayMs()).
 		Add("month", now.Format("2006-01")).
 		Add("spent", spent).
 		Add("remaining", budget.GetMonthlyLimit()-min(spent, budget.GetMonthlyLimit())).
 		Add("balance", balance).
-		Add("pay_per_month", monthPay.Div(monthPay, big.NewInt(network.Parameters.GetEpochMs()))))
+		Add("pay_per_month", monthPay))
 }

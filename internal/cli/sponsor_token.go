@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/platform/keyfile"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 )
 
@@ -74,6 +77,9 @@ func (c *sponsorTokenCommand) Run(s *session) error {
 	var names []string
 	for _, name := range c.Streams { // Without the ledger, either candidate may be the selected stream.
 		names = append(names, listNameCandidates(name)...)
+		if prefix, _ := protocol.CutWildcard(name); strings.Contains(prefix, "*") || strings.HasSuffix(name, ">") {
+			fmt.Fprintf(s.streams.Error, "warning: %q has a * or > that matches only itself; the only wildcard is a * at the end\n", name)
+		}
 	}
 	token, err := issuer.NewToken(secret, issuer.Claims{
 		Subject: c.Subject, Streams: names, Expiry: time.Now().Add(c.Lifetime), WithholdingLimit: c.WithholdingLimit,

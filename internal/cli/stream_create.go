@@ -232,7 +232,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 		}
 		stream := existing[order.Settings.Name]
 		if isRepeat, err := state.CheckOrderAgainstNewest(network.Status.GetRulesVersion(), stream, order); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("nothing was submitted; the ledger's answer would be: %w", err)
 		} else if !isRepeat {
 			if printed := output.EscapeFormulas(order.Settings.Name); existing[printed].GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",

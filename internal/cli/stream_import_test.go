@@ -132,3 +132,12 @@ func TestTopUpRetryFindsItsFirstResultAfterTheNameIsReused(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, closed.TotalFunded-7, reopened.TotalFunded)
 }
+
+func TestDryRunSaysThatItSubmittedNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	f.mustRun("stream", "create", "quotes", "--pay-per-epoch", "5", "--funding", "100")
+	outcome := f.run("stream", "import", f.writeFile("streams.csv", "name,pay_per_epoch,funding\nquotes,6,100\n"), "--dry-run")
+	require.Equal(t, 3, outcome.exitCode)
+	require.Regexp(t, "nothing was submitted.*only an update changes", outcome.error)
+}

@@ -138,3 +138,14 @@ func (f *fixture) submitOrder(name string) {
 		Name: name, PayPerEpoch: 5, RelayCount: 5, DeadlineMs: 5000, PublisherKey: f.sponsor.Public().Bytes(),
 	}}}})
 }
+
+func TestTokenWarnsOfAWildcardOfNATS(t *testing.T) {
+	t.Parallel()
+	secretPath := filepath.Join(t.TempDir(), "token.secret")
+	require.Zero(t, runCommand(t, "", "sponsor", "generate-secret", secretPath).exitCode)
+	for name, expectsWarning := range map[string]bool{"eq/>": true, "eq/*/bid": true, "eq/*": false, "a>b": false} {
+		outcome := runCommand(t, "", "sponsor", "token", "dave", name, "--token-secret", secretPath)
+		require.Zero(t, outcome.exitCode)
+		require.Equal(t, expectsWarning, strings.Contains(outcome.error, "the only wildcard is a * at the end"), name)
+	}
+}

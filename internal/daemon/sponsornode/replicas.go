@@ -78,11 +78,16 @@ func newConflictGauge(registerer prometheus.Registerer) *prometheus.GaugeVec {
 // checkReplicas compares the daemons at the addresses of this daemon's indexes with itself, until ctx ends. A wrong index
 // only sets a metric, because a change of the registered lists must not stop the issuers.
 func (d *daemon) checkReplicas(ctx context.Context, conflicts *prometheus.GaugeVec) error {
+	reached, delay := newReachability(d.config.Metrics, d.config.Logger), minReplicaCheckDelay
 	checkIndex := func(setting string, index int, addresses []string) error {
 		var isReached bool
-		var otherID string
+		var address, otherID string
 		if index < len(addresses) {
-			isReached, otherID = d.probeAddress(ctx, addresses[index])
+			address = addresses[index]
+			isReached, otherID = d.probeAddress(ctx, address)
+		}
+		if ctx.Err() == nil && reached.recordProbe(setting, address, isReached) {
+			delay = minReplicaCheckDelay
 		}
 		switch {
 		case otherID == "":
@@ -95,7 +100,7 @@ func (d *daemon) checkReplicas(ctx context.Context, conflicts *prometheus.GaugeV
 		}
 		return nil
 	}
-	for delay := minReplicaCheckDelay; retry.Sleep(ctx, delay) == nil; delay = min(2*delay, maxReplicaCheckDelay) {
+	for ; retry.Sleep(ctx, delay) == nil; delay = min(2*delay, maxReplicaCheckDelay) {
 		services := d.view.GetSnapshot().GetOwnSponsor().GetServices()
 		var issuerErr, sentinelErr error
 		if d.issuer != nil {

@@ -48,14 +48,8 @@ func TestIssuerWithTheIndexOfAnotherReportsItAndKeepsRunning(t *testing.T) {
 	n.restartIssuers()
 	for index, registry := range registries {
 		n.WaitUntil("only the second issuer has a conflict", func() bool {
-			families, err := registry.Gather()
-			require.NoError(t, err)
-			for _, family := range families {
-				if family.GetName() == "streamjury_sponsor_index_conflict" {
-					return family.Metric[0].Gauge.GetValue() == float64(index)
-				}
-			}
-			return false
+			value, seriesCount := sumMetric(t, "streamjury_sponsor_index_conflict", registry)
+			return seriesCount == 1 && value == float64(index)
 		})
 	}
 }

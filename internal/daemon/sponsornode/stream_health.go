@@ -31,8 +31,9 @@ func listWatchedProblems() []apiv1.StreamProblem {
 }
 
 // hasProblem takes a publisher for missing only if it has run, and subscribers wait for it.
-func hasProblem(stream *apiv1.Stream, problem apiv1.StreamProblem) bool {
-	return slices.Contains(stream.GetStanding().GetProblems(), problem) &&
+func hasProblem(stream *apiv1.Stream, problem apiv1.StreamProblem, budget *apiv1.Budget) bool {
+	isAboutDeposit := problem == apiv1.StreamProblem_STREAM_PROBLEM_UNFUNDED || problem == apiv1.StreamProblem_STREAM_PROBLEM_LOW_RUNWAY
+	return slices.Contains(stream.GetStanding().GetProblems(), problem) && (!isAboutDeposit || !awaitsBudget(stream, budget)) &&
 		(problem != apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER || stream.GetRateReportedAtMs() != 0 && stream.GetStanding().GetSubscriberCount() > 0)
 }
 
@@ -58,23 +59,31 @@ func newStreamHealth(registerer prometheus.Registerer, logger *slog.Logger, isCo
 			Name: "unhealthy_streams", Help: "Open streams by problem: unfunded, low_runway, no_relay, or no_publisher for one that has had a publisher and has subscribers.",
 		}, []string{"problem"}),
 	}
-	h.observeStreams(nil)
+	h.observeStreams(nil, nil)
 	return h
 }
 
+// awaitsBudget reports whether no settlement has charged the stream yet. The first one fills its deposit from the budget.
+func awaitsBudget(stream *apiv1.Stream, budget *apiv1.Budget) bool {
+	return budget.GetMonthlyLimit() > 0 && stream.GetTotalPaid() == 0 && stream.GetTotalShortfall() == 0
+}
+
 // observeStreams logs the streams whose problem is new.
-func (h *streamHealth) observeStreams(streams []*apiv1.Stream) {
+func (h *streamHealth) observeStreams(streams []*apiv1.Stream, budget *apiv1.Budget) {
 	shortestRunway := math.Inf(1)
 	for _, stream := range streams {
-		shortestRunway = min(shortestRunway, float64(stream.GetStanding().GetRunwayMs())/1000)
+		if !awaitsBudget(stream, budget) {
+			shortestRunway = min(shortestRunway, float64(stream.GetStanding().GetRunwayMs())/1000)
+		}
 	}
+	h.budgetRunway.Set(float64(budget.GetRunwayMs()) / 1000 * min(1, float64(budget.GetMonthlyLimit())))
 	h.streamCount.Set(float64(len(streams)))
 	h.shortestRunway.Set(shortestRunway)
 	for _, problem := range listWatchedProblems() {
 		affected, label := map[uint32]bool{}, strings.ToLower(strings.TrimPrefix(problem.String(), "STREAM_PROBLEM_"))
 		var newNames []string
 		for _, stream := range streams {
-			if hasProblem(stream, problem) {
+			if hasProblem(stream, problem, budget) {
 				if affected[stream.GetId()] = true; !h.affected[problem][stream.GetId()] {
 					newNames = append(newNames, stream.GetSettings().GetName())
 				}
@@ -96,9 +105,8 @@ func (h *streamHealth) followStreams(ctx context.Context, sponsorView *view.View
 	for range traffic.IterateTicks(ctx, epochLength) {
 		readContext, cancel := context.WithTimeout(ctx, max(tickInterval, 5*time.Second))
 		if list, err := sponsorView.ListOwnStreams(readContext, (traffic.ReadTicks+2)*tickInterval); err == nil && list != observed { // A later tick retries.
-			h.observeStreams(list.Streams)
 			if sponsor, err := ledger.GetSponsor(readContext, protocol.SponsorID(sponsorView.GetSnapshot().GetOwnSponsor().GetId())); err == nil {
-				h.budgetRunway.Set(float64(sponsor.GetBudget().GetRunwayMs()) / 1000 * min(1, float64(sponsor.GetBudget().GetMonthlyLimit())))
+				h.observeStreams(list.Streams, sponsor.GetBudget())
 				observed = list
 			}
 		}

@@ -9,8 +9,9 @@ import (
 
 // metrics name no stream and no account, so their number is fixed.
 type metrics struct {
-	tickets                 *prometheus.CounterVec
-	deniedTokens, datagrams prometheus.Counter
+	tickets      *prometheus.CounterVec
+	deniedTokens deniedTokenCounter
+	datagrams    prometheus.Counter
 }
 
 func (i *Issuer) getMetricFactory() promauto.Factory {
@@ -25,7 +26,7 @@ func (i *Issuer) registerMetrics() metrics {
 		func() float64 { return float64(i.events.getLength()) })
 	registered := metrics{
 		tickets:      factory.NewCounterVec(prometheus.CounterOpts{Name: "tickets_total", Help: "Tickets by outcome: issued, best_effort, audit or refused."}, []string{"outcome"}),
-		deniedTokens: factory.NewCounter(prometheus.CounterOpts{Name: "denied_tokens_total", Help: "Ticket requests whose token is invalid, or does not admit to the stream."}),
+		deniedTokens: newDeniedTokenCounter(factory.NewCounter(prometheus.CounterOpts{Name: "denied_tokens_total", Help: "Tokens that are invalid, or do not admit to the requested stream. Each counts once in 5 minutes."})),
 		datagrams:    factory.NewCounter(prometheus.CounterOpts{Name: "datagram_requests_total", Help: "Ticket requests that came over UDP."}),
 	}
 	for _, outcome := range []string{"issued", "best_effort", "audit", "refused"} { // A rate needs the series before its first increase.

@@ -67,7 +67,7 @@ func (i *Issuer) IssueTickets(ctx context.Context, request *apiv1.IssueTicketsRe
 func (i *Issuer) answerRequest(ctx context.Context, tokens *tokenVerifier, request *apiv1.IssueTicketRequest) (*apiv1.Grant, error) {
 	claims, err := tokens.authorizeStream(ctx, request.GetToken(), request.GetStreamName(), i.getTime().Time())
 	if err != nil {
-		i.deniedTokens.Inc()
+		i.deniedTokens.countToken(request.GetToken(), time.Now())
 		return nil, err
 	}
 	routes, now := i.getRoutes(), i.getTime()

@@ -26,7 +26,7 @@ const (
 	maxEveryTickCount = 100_000
 	// The audiences grow in joinPassCount equal steps.
 	joinPassCount = 4
-	// subscribersPerIssuer is the sizing of docs/full-scale.md.
+	// subscribersPerIssuer is the sizing of docs/benchmarks.md.
 	subscribersPerIssuer = 200_000
 )
 
