@@ -1103,8 +1103,10 @@ type CastVote struct {
 	UnreachableControlCount uint32 `protobuf:"varint,8,opt,name=unreachable_control_count,json=unreachableControlCount,proto3" json:"unreachable_control_count,omitempty"`
 	// Rules 4. The signer is the accused, whose process has just started, and the ballot has no finding. See Panel.restarted_at_ms.
 	AnnouncesRestart bool `protobuf:"varint,70,opt,name=announces_restart,json=announcesRestart,proto3" json:"announces_restart,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 5, with FINDING_UNAVAILABLE. The juror confirmed each miss at the accused's current endpoint. See Panel.moved_at_ms.
+	FollowsMoves  bool `protobuf:"varint,120,opt,name=follows_moves,json=followsMoves,proto3" json:"follows_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CastVote) Reset() {
@@ -1200,6 +1202,13 @@ func (x *CastVote) GetAnnouncesRestart() bool {
 	return false
 }
 
+func (x *CastVote) GetFollowsMoves() bool {
+	if x != nil {
+		return x.FollowsMoves
+	}
+	return false
+}
+
 // Panel is one draw of seats for a case.
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1235,8 +1244,11 @@ type Panel struct {
 	RestartedAtMs int64 `protobuf:"varint,71,opt,name=restarted_at_ms,json=restartedAtMs,proto3" json:"restarted_at_ms,omitempty"`
 	// Rules 4. The audit messages that the panel holds until it ends, with its votes.
 	ReservedMessages uint64 `protobuf:"varint,90,opt,name=reserved_messages,json=reservedMessages,proto3" json:"reserved_messages,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 5, with PANEL_TASK_SAMPLE. When the accused first changed its endpoint, or 0. Later downtime confirms nothing without
+	// CastVote.follows_moves, because a juror of the fourth release keeps dialing the former endpoint.
+	MovedAtMs     int64 `protobuf:"varint,120,opt,name=moved_at_ms,json=movedAtMs,proto3" json:"moved_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Panel) Reset() {
@@ -1398,6 +1410,13 @@ func (x *Panel) GetRestartedAtMs() int64 {
 func (x *Panel) GetReservedMessages() uint64 {
 	if x != nil {
 		return x.ReservedMessages
+	}
+	return 0
+}
+
+func (x *Panel) GetMovedAtMs() int64 {
+	if x != nil {
+		return x.MovedAtMs
 	}
 	return 0
 }
@@ -3874,7 +3893,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12\x17\n" +
 	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\x12\x1f\n" +
 	"\vlacks_route\x18F \x01(\bR\n" +
-	"lacksRoute\"\x88\x03\n" +
+	"lacksRoute\"\xad\x03\n" +
 	"\bCastVote\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\x04R\x06caseId\x12\x1f\n" +
 	"\vpanel_index\x18\x02 \x01(\rR\n" +
@@ -3885,7 +3904,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\x12#\n" +
 	"\rcontrol_count\x18\a \x01(\rR\fcontrolCount\x12:\n" +
 	"\x19unreachable_control_count\x18\b \x01(\rR\x17unreachableControlCount\x12+\n" +
-	"\x11announces_restart\x18F \x01(\bR\x10announcesRestart\"\xc1\x06\n" +
+	"\x11announces_restart\x18F \x01(\bR\x10announcesRestart\x12#\n" +
+	"\rfollows_moves\x18x \x01(\bR\ffollowsMoves\"\xe1\x06\n" +
 	"\x05Panel\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.streamjury.v1.PanelKindR\x04kind\x12!\n" +
 	"\fbeacon_round\x18\x02 \x01(\x04R\vbeaconRound\x12\x1e\n" +
@@ -3908,7 +3928,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x13reserved_billionths\x18\x10 \x01(\x04R\x12reservedBillionths\x12$\n" +
 	"\x0ecounts_from_ms\x18F \x01(\x03R\fcountsFromMs\x12&\n" +
 	"\x0frestarted_at_ms\x18G \x01(\x03R\rrestartedAtMs\x12+\n" +
-	"\x11reserved_messages\x18Z \x01(\x04R\x10reservedMessages\"\xc9\x01\n" +
+	"\x11reserved_messages\x18Z \x01(\x04R\x10reservedMessages\x12\x1e\n" +
+	"\vmoved_at_ms\x18x \x01(\x03R\tmovedAtMs\"\xc9\x01\n" +
 	"\x04Vote\x12\x19\n" +
 	"\bjuror_id\x18\x01 \x01(\rR\ajurorId\x12\x1d\n" +
 	"\n" +

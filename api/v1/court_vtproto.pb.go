@@ -176,6 +176,7 @@ func (m *CastVote) CloneVT() *CastVote {
 	r.ControlCount = m.ControlCount
 	r.UnreachableControlCount = m.UnreachableControlCount
 	r.AnnouncesRestart = m.AnnouncesRestart
+	r.FollowsMoves = m.FollowsMoves
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -207,6 +208,7 @@ func (m *Panel) CloneVT() *Panel {
 	r.CountsFromMs = m.CountsFromMs
 	r.RestartedAtMs = m.RestartedAtMs
 	r.ReservedMessages = m.ReservedMessages
+	r.MovedAtMs = m.MovedAtMs
 	if rhs := m.Randomness; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1301,6 +1303,9 @@ func (this *CastVote) EqualVT(that *CastVote) bool {
 	if this.AnnouncesRestart != that.AnnouncesRestart {
 		return false
 	}
+	if this.FollowsMoves != that.FollowsMoves {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1392,6 +1397,9 @@ func (this *Panel) EqualVT(that *Panel) bool {
 		return false
 	}
 	if this.ReservedMessages != that.ReservedMessages {
+		return false
+	}
+	if this.MovedAtMs != that.MovedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3268,6 +3276,18 @@ func (m *CastVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsMoves {
+		i--
+		if m.FollowsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AnnouncesRestart {
 		i--
 		if m.AnnouncesRestart {
@@ -3367,6 +3387,13 @@ func (m *Panel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAtMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ReservedMessages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedMessages))
@@ -5953,6 +5980,9 @@ func (m *CastVote) SizeVT() (n int) {
 	if m.AnnouncesRestart {
 		n += 3
 	}
+	if m.FollowsMoves {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6030,6 +6060,9 @@ func (m *Panel) SizeVT() (n int) {
 	}
 	if m.ReservedMessages != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedMessages))
+	}
+	if m.MovedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8340,6 +8373,26 @@ func (m *CastVote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AnnouncesRestart = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsMoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8885,6 +8938,25 @@ func (m *Panel) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedMessages |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAtMs", wireType)
+			}
+			m.MovedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

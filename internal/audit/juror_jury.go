@@ -184,6 +184,7 @@ func (t *juryTask) awaitAnnouncement(now time.Time, misses []countedFailure) *ap
 	found.downtime.firstAt, found.downtime.lastAt = firstAt, lastAt
 	ballot := t.newBallot(now, apiv1.Finding_FINDING_UNAVAILABLE, found)
 	ballot.Samples.Downtime.LacksRoute = slices.ContainsFunc(misses, func(miss countedFailure) bool { return miss.lacksRoute })
+	ballot.FollowsMoves = t.panel.GetMovedAtMs() != 0 // Rules 4 refuse the field, and record no move.
 	ballot.Samples.MessageCount += uint32(exchangeMessages * t.survey.attemptCount)
 	ballot.ControlCount, ballot.UnreachableControlCount = uint32(t.survey.worst.AttemptCount), uint32(t.survey.worst.FailedCount)
 	return ballot

@@ -53,6 +53,16 @@ func TestFormerAddressCausesNoMiss(t *testing.T) {
 	}
 }
 
+func TestSeatStatesThatItFollowsMovesOnceTheLedgerRecordsOne(t *testing.T) {
+	for _, movedAtMs := range []int64{0, scriptStart.UnixMilli()} {
+		record := newJuryCase(totalHint, rules.CountingSeatMessages)
+		record.Panels[0].MovedAtMs = movedAtMs
+		ballot, isAdverse := newMovingModel(refusingRelay, refusingRelay, time.Second, 1).runSeat(record)
+		require.True(t, isAdverse)
+		require.Equal(t, movedAtMs != 0, ballot.GetFollowsMoves())
+	}
+}
+
 func TestDropperGainsNothingByRotatingItsAddress(t *testing.T) {
 	for name, test := range map[string]struct {
 		dropper modelRelay

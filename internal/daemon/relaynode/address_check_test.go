@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
@@ -62,6 +65,31 @@ func TestStoredAddressCountsOnlyWhileADialNeitherSucceedsNorFindsAnotherDaemon(t
 		require.ErrorIs(t, restartAndDial(result), result)
 		require.ErrorIs(t, restartAndDial(os.ErrPermission), os.ErrPermission)
 	}
+}
+
+func TestStoredAddressIsWithdrawnWhileAnAccusedRelayHasNoClient(t *testing.T) {
+	check, startedAt := newTestAddressCheck(""), time.Now()
+	check.attachedAddress = currentAddress
+	check.recordResult(currentAddress, os.ErrPermission)
+	reviewAddress := func(elapsed time.Duration, hasRoute, isSupported bool) error {
+		snapshot := &view.Snapshot{
+			Parameters: &apiv1.Parameters{EpochMs: time.Minute.Milliseconds()}, Relay: &apiv1.Relay{OpenCaseId: 1},
+			Cases: map[protocol.CaseID]*apiv1.Case{1: {IsConfirmed: isSupported}},
+		}
+		if hasRoute {
+			snapshot.Routes = map[protocol.StreamID]*apiv1.StreamRoute{1: {}}
+		}
+		check.reviewStoredAddress(startedAt.Add(elapsed), snapshot)
+		return check.getErrorAt(currentAddress)
+	}
+	require.NoError(t, reviewAddress(0, true, false), "flags alone")
+	require.NoError(t, reviewAddress(0, false, true), "no stream, and so no client")
+	require.Error(t, reviewAddress(0, true, true))
+	require.Error(t, reviewAddress(rules.ConfirmationEpochs*time.Minute, false, false))
+	require.NoError(t, reviewAddress(5*time.Minute, false, false), "the retry")
+	require.Error(t, reviewAddress(6*time.Minute, true, true))
+	check.recordClient()
+	require.NoError(t, reviewAddress(6*time.Minute, true, true))
 }
 
 func TestDaemonThatLostItsConfirmedAddressToAnotherIsNotRegistered(t *testing.T) {

@@ -14,9 +14,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/view"
 	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/platform/transport"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
@@ -25,11 +28,14 @@ const (
 	addressCheckTimeout = 5 * time.Second
 	// takeoverCheckTimeout is well below the 5 s in which a restart must be announced.
 	takeoverCheckTimeout = time.Second
+
+	unconfirmedAddressMessage = "the public address does not lead to this relay, which is unpaid until it does; see `streamjury relay update`"
 )
 
 var (
 	errUnchecked    = errors.New("the first check is in progress")
 	errOtherReplica = errors.New("another daemon with this node key answers there")
+	errNoClient     = errors.New("the relay is accused, and no client has connected since its start")
 	// ErrSharedAddress ends Run. A publisher feeds only one of two replicas, so the other would lose the relay's messages.
 	ErrSharedAddress = errors.New("a load balancer divides the public address between daemons with this node key, expected one; give each relay its own key and address")
 )
@@ -60,6 +66,10 @@ type addressCheck struct {
 	attachedAddress, storedAddress string
 	// pendingAddress is the last one that a publisher has dialed while the view had another.
 	pendingAddress string
+	// hasClient is true once a client has connected to this process. Until then attachedAddress is only the stored one, which
+	// does not count before storedRetryAt.
+	hasClient     bool
+	storedRetryAt time.Time
 }
 
 func newAddressCheck(config Config) *addressCheck {
@@ -78,6 +88,9 @@ func (c *addressCheck) Accept() (*relay.Client, error) {
 	accepted, err := c.Listener.Accept()
 	for ; err == nil && accepted.FirstFrame.Type() == wire.TypePing; accepted, err = c.Listener.Accept() {
 		go c.answerProbe(accepted)
+	}
+	if err == nil && !accepted.IsWebSocket {
+		c.recordClient()
 	}
 	if attach := new(apiv1.Attach); err == nil && accepted.FirstFrame.Type() == wire.TypeAttach && accepted.FirstFrame.DecodeControl(attach) == nil {
 		registeredAddress := c.view.GetSnapshot().Relay.GetAddress()
@@ -98,6 +111,27 @@ func (c *addressCheck) recordAttach(dialedAddress, registeredAddress string) {
 	}
 }
 
+func (c *addressCheck) recordClient() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasClient, c.storedRetryAt = true, time.Time{}
+}
+
+// reviewStoredAddress withdraws the stored address while auditors find the relay down on its streams and none of them arrives. It counts
+// again after rules.ConfirmationEpochs, because an absent relay gets no client, and the court has then forgotten that outage.
+func (c *addressCheck) reviewStoredAddress(now time.Time, snapshot *view.Snapshot) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasClient && len(snapshot.Routes) > 0 && court.IsSupported(snapshot.Cases[protocol.CaseID(snapshot.Relay.GetOpenCaseId())]) {
+		if c.storedRetryAt.IsZero() && c.attachedAddress != "" && c.attachedAddress == c.failedAddress {
+			c.logger.Error(unconfirmedAddressMessage, "address", c.attachedAddress, "error", errNoClient)
+		}
+		c.storedRetryAt = now.Add(rules.ConfirmationEpochs * protocol.GetEpochLength(snapshot.Parameters))
+	} else if now.After(c.storedRetryAt) {
+		c.storedRetryAt = time.Time{}
+	}
+}
+
 // applyPendingAttach repeats an attach that preceded the view's change to registeredAddress. A publisher attaches only once.
 func (c *addressCheck) applyPendingAttach(registeredAddress string) {
 	c.mutex.Lock()
@@ -108,7 +142,9 @@ func (c *addressCheck) applyPendingAttach(registeredAddress string) {
 }
 
 func (c *addressCheck) confirmAddress(ctx context.Context) bool {
-	record := c.view.GetSnapshot().Relay
+	snapshot := c.view.GetSnapshot()
+	record := snapshot.Relay
+	c.reviewStoredAddress(time.Now(), snapshot)
 	if c.applyPendingAttach(record.GetAddress()); c.getErrorAt(record.GetAddress()) != nil {
 		if err := c.dialOwnAddress(ctx, record); ctx.Err() == nil {
 			c.recordResult(record.GetAddress(), err)
@@ -196,7 +232,7 @@ func (c *addressCheck) recordResult(address string, err error) {
 		c.reachedAddress, c.failedAddress = address, ""
 	} else if address != c.failedAddress {
 		if c.failedAddress = address; address != c.attachedAddress {
-			c.logger.Error("the public address does not lead to this relay, which is unpaid until it does; see `streamjury relay update`", "address", address, "error", err)
+			c.logger.Error(unconfirmedAddressMessage, "address", address, "error", err)
 		}
 	}
 	if c.storagePath != "" && c.attachedAddress != c.storedAddress {
@@ -214,7 +250,7 @@ func (c *addressCheck) getErrorAt(address string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cause := errUnchecked
-	if address == "" || address == c.reachedAddress || address == c.failedAddress && address == c.attachedAddress {
+	if address == "" || address == c.reachedAddress || address == c.failedAddress && address == c.attachedAddress && c.storedRetryAt.IsZero() {
 		return nil
 	} else if address == c.failedAddress {
 		cause = c.lastFailure

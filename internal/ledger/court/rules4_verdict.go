@@ -59,10 +59,10 @@ func (c *rules4) getFollowUpWindow(openCase *apiv1.Case) rules.FollowUpWindow {
 	return rules.FollowUpWindow{}
 }
 
-// isExcused reports whether a vote's downtime was shared with other relays, or lies in a long absence.
+// isExcused reports whether a vote's downtime was shared with other relays, may be that of a former endpoint, or lies in a long absence.
 func (c *rules4) isExcused(openCase *apiv1.Case, panel *apiv1.Panel, vote *apiv1.Vote) bool {
 	period := getVotedDowntime(panel, vote)
-	return witnessesSharedOutage(vote.Ballot) ||
+	return witnessesSharedOutage(vote.Ballot) || mayCountFormerEndpoint(panel, vote.Ballot) ||
 		slices.ContainsFunc(c.ledger.ListExemptPeriods(protocol.RelayID(openCase.AccusedId)), func(exempt *apiv1.DowntimePeriod) bool {
 			return period.EndedAtMs >= exempt.StartedAtMs && period.StartedAtMs <= exempt.EndedAtMs
 		})

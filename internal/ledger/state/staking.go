@@ -134,6 +134,9 @@ func (s *State) updateRelay(signer identity.PublicKey, update *apiv1.UpdateRelay
 	if err := validateEndpoint(update.Address, update.WebsocketUrl); err != nil {
 		return err
 	}
+	if !update.KeepsAddress && update.Address != r.Record.Address || !update.KeepsWebsocketUrl && update.WebsocketUrl != r.Record.WebsocketUrl {
+		s.court.RecordMove(r.getID())
+	}
 	if !update.KeepsAddress {
 		r.Record.Address = update.Address
 	}

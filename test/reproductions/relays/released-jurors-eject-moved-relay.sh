@@ -13,6 +13,8 @@ class MixedNetwork(NatNetwork):
 
 def run(network: MixedNetwork) -> tuple[bool, str]:
     network.start_audited_network(60)
+    network.run_command("admin", "activate-rules", 5, "--admin-key", "admin.key")  # The upgrade does this before it restarts the relays.
+    time.sleep(62)
     network.block_relay_port(1)
     wait_until(lambda: network.is_confirmed(1), 54, "the confirmation of the outage")
     confirmed_at = time.time()
