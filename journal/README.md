@@ -21,6 +21,7 @@ is the design on paper that preceded the code.
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
 | | [publisher-start](publisher-start.md) | A publisher dials stream by stream, at the rate of its processors |
+| | [publisher-progress](publisher-progress.md) | A publisher times silence, and sizes its requests to the ledger by the measured rate |
 | | [data-path-size](data-path-size.md) | What the data path's lines are, and why they did not shrink |
 | | [routes-in-the-stream](routes-in-the-stream.md) | The publisher signs the route, so that a subscription follows its relays without an issuer |
 | | [inherited-values](inherited-values.md) | Last values come from the highest batch of earlier runs |

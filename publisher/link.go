@@ -39,6 +39,8 @@ type link struct {
 	session atomic.Pointer[session]
 	// isInRound is true while the batcher lists the link.
 	isInRound atomic.Bool
+	// ackedAt is nil before the first Ack.
+	ackedAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream

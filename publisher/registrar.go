@@ -85,24 +85,30 @@ func (p *Publisher) maintainRuns() {
 
 // exchangeAllRuns fails the remaining batches with the first, so that an outage costs one timeout.
 func (p *Publisher) exchangeAllRuns(streams []*stream) error {
-	exchanges, ctx := errgroup.WithContext(p.lifetime)
-	exchanges.SetLimit(maxRunExchanges)
-	for batch := range slices.Chunk(streams, runlog.MaxBatchSize) {
+	ctx, cancel := context.WithCancel(p.lifetime)
+	defer cancel()
+	pacer := newExchangePacer(streams, cancel)
+	defer pacer.idleTimer.Stop()
+	exchanges, ctx := errgroup.WithContext(ctx)
+	for range maxRunExchanges {
 		exchanges.Go(func() error {
-			err := p.exchangeRuns(ctx, batch)
-			if err != nil {
-				for _, failed := range batch {
-					failed.applyEvent(failed.core.HandleLedgerFailure)
+			for batch := pacer.takeBatch(); len(batch) > 0; batch = pacer.takeBatch() {
+				if err := p.exchangeRuns(ctx, pacer, batch); err != nil {
+					batch = append(batch, pacer.takeRemaining()...)
+					for _, failed := range batch {
+						failed.applyEvent(failed.core.HandleLedgerFailure)
+					}
+					p.registrar.addStreams(batch...)
+					return err
 				}
-				p.registrar.addStreams(batch...)
 			}
-			return err
+			return nil
 		})
 	}
 	return exchanges.Wait()
 }
 
-func (p *Publisher) exchangeRuns(ctx context.Context, streams []*stream) error {
+func (p *Publisher) exchangeRuns(ctx context.Context, pacer *exchangePacer, streams []*stream) error {
 	updates, request := new(apiv1.UpdateRuns), new(apiv1.GetRunLogsRequest)
 	for _, due := range streams {
 		request.StreamIds = append(request.StreamIds, uint32(due.id))
@@ -112,11 +118,13 @@ func (p *Publisher) exchangeRuns(ctx context.Context, streams []*stream) error {
 			}
 		})
 	}
-	if err := p.submitRunUpdates(ctx, updates); err != nil {
-		return err
+	submittedAt := time.Now()
+	if len(updates.Updates) > 0 {
+		if err := p.submitRunUpdates(ctx, updates); err != nil {
+			return err
+		}
+		pacer.recordProgress()
 	}
-	ctx, cancel := context.WithTimeout(ctx, publishercore.ProgressTimeout)
-	defer cancel()
 	sentAt := time.Now()
 	response, err := p.config.Ledger.GetRunLogs(ctx, request)
 	if err != nil {
@@ -124,6 +132,7 @@ func (p *Publisher) exchangeRuns(ctx context.Context, streams []*stream) error {
 	} else if len(response.GetStreams()) != len(streams) {
 		return fmt.Errorf("the ledger has returned %d run logs, expected %d", len(response.GetStreams()), len(streams))
 	}
+	pacer.recordExchange(len(streams), max(sentAt.Sub(submittedAt), time.Since(sentAt)))
 	for index, runs := range response.Streams {
 		read := publishercore.LedgerRead{SentAt: sentAt, Time: protocol.Timestamp(response.GetTimeMs()), MaxOffline: runlog.DefaultMaxOffline}
 		if runs.GetName() == streams[index].name {
@@ -137,11 +146,6 @@ func (p *Publisher) exchangeRuns(ctx context.Context, streams []*stream) error {
 
 // submitRunUpdates returns nil for a rejection, whose cause the next read shows.
 func (p *Publisher) submitRunUpdates(ctx context.Context, updates *apiv1.UpdateRuns) error {
-	if len(updates.Updates) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, publishercore.ProgressTimeout)
-	defer cancel()
 	err := p.submitAction(ctx, updates)
 	if _, isRejection := errors.AsType[*client.RejectionError](err); isRejection {
 		p.config.Logger.Debug("the ledger has rejected an update of the streams' runs", "error", err)

@@ -224,7 +224,7 @@ func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute, reque
 		Key: p.config.Key, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
 		Verifier: wire.NewRouteVerifier(p.config.Ledger.NetworkID(), route), RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:]))),
 		LockID: p.state.lockID, RequestedAt: requestedAt, EpochLength: p.epochLength, Budget: p.budget,
-		GetNetworkTime: p.getNetworkTime, IsTimeCorroborated: p.isTimeCorroborated,
+		GetNetworkTime: p.getNetworkTime, IsTimeCorroborated: p.isTimeCorroborated, GetLastAckTime: created.getLastAckTimeLocked,
 	}, publishercore.Route{})
 	created.applyEvent(func(now time.Time) {
 		if created.timer = time.AfterFunc(0, created.handleTimer); p.hasCachedNames.Load() && !p.view.IsConnected() {

@@ -219,6 +219,7 @@ func (s *session) handleAck(frame wire.Frame) error {
 	if err := frame.DecodeControl(&ack); err != nil {
 		return err
 	}
+	s.link.ackedAt.Store(new(time.Now()))
 	if !s.hasRelayTime {
 		s.hasRelayTime = true
 		s.link.publisher.relayClocks.recordTime(s.link.relayID, protocol.Timestamp(ack.GetTimeMs()))

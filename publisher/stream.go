@@ -127,6 +127,13 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	}
 }
 
+func (s *stream) getLastAckTimeLocked(relay protocol.RelayID) time.Time {
+	if current := s.links[relay]; current != nil && current.ackedAt.Load() != nil {
+		return *current.ackedAt.Load()
+	}
+	return time.Time{}
+}
+
 func (s *stream) handleTimer() {
 	s.applyEvent(func(now time.Time) {
 		s.timerDeadline = time.Time{}

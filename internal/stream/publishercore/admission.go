@@ -99,7 +99,7 @@ func (s *Stream) discardUnconfirmed(now time.Time) {
 			continue // Another stream has taken from the budget since trimHistory.
 		}
 		isLate := s.route.DeclaredRate > 0 && now.Sub(oldest.sealedAt) >= ProgressTimeout
-		if oldest.last > c.received || (!c.isStalled(now) && !isLate) {
+		if oldest.last > c.received || (!s.isMajorityStalled(now) && !isLate) {
 			return
 		}
 		s.recordDiscard(c.confirmed, "the buffer overflowed while only a minority of relays acknowledged")

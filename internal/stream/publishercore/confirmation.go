@@ -41,6 +41,14 @@ func (c *confirmation) recordMessage(now time.Time, sequence protocol.Sequence) 
 
 func (s *Stream) getMajority() int { return len(s.feeds)/2 + 1 }
 
+// isMajorityStalled is false for a stream that only waits for its turn on the connections.
+func (s *Stream) isMajorityStalled(now time.Time) bool {
+	return s.confirmation.isStalled(now) && s.countFeeds(func(feed *feed) bool {
+		return feed.isAttached() && feed.followsRun && !s.hasUnconfirmedBatchThrough(feed.gapEnd) &&
+			(feed.acknowledged > s.confirmation.confirmed || s.hasActiveLink(now, feed))
+	}) < s.getMajority()
+}
+
 func (s *Stream) updateConfirmation(now time.Time) {
 	c := &s.confirmation
 	s.applyLease(now)
@@ -154,7 +162,7 @@ func (s *Stream) GetLastConfirmed() protocol.Sequence {
 
 // warnOfStall warns once for each period in which calls wait for relays.
 func (s *Stream) warnOfStall(now time.Time) {
-	isStalled := s.confirmation.isStalled(now) || (s.phase < phaseRunning && now.Sub(s.run.openedAt) >= ProgressTimeout)
+	isStalled := s.isMajorityStalled(now) || (s.phase < phaseRunning && now.Sub(s.run.openedAt) >= ProgressTimeout)
 	switch {
 	case !isStalled || s.confirmation.hasWarned:
 	case s.phase == phaseStarting && s.countFeeds((*feed).isAttached) > 0 && !s.config.IsTimeCorroborated():

@@ -46,6 +46,8 @@ type feed struct {
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
 	retryAt     time.Time
 	attachCount int
+	// isAnswerPending is true from a request or write to the next Ack, unless that acknowledges only a part of the sent batches.
+	isAnswerPending bool
 
 	// The relay has been sent, and has acknowledged, the batches through these messages. It lacks the one at gapEnd.
 	sent, acknowledged, gapEnd protocol.Sequence
@@ -156,14 +158,22 @@ func (s *Stream) HandleDisconnect(now time.Time, relay protocol.RelayID) {
 }
 
 func (s *Stream) attachFeed(now time.Time, feed *feed) {
-	feed.state, feed.needsAttach = feedAttaching, true
+	feed.state, feed.needsAttach, feed.isAnswerPending = feedAttaching, true, true
 	feed.retryAt = now.Add(min(maintenanceInterval<<min(feed.attachCount, 16), ProgressTimeout))
 	feed.attachCount++
 	s.scheduleFeed(feed)
 }
 
-// retryFeed starts over with a relay that refused the stream, or that discards its frames.
+// hasActiveLink reports whether the relay's connection carries the Acks of any stream.
+func (s *Stream) hasActiveLink(now time.Time, feed *feed) bool {
+	return s.config.GetLastAckTime != nil && now.Sub(s.config.GetLastAckTime(feed.relay)) < ProgressTimeout
+}
+
+// retryFeed starts over with a relay that refused the stream, that discards its frames, or whose connection is silent.
 func (s *Stream) retryFeed(now time.Time, feed *feed) {
+	if feed.isAnswerPending && (feed.state == feedAttaching || s.hasActiveLink(now, feed)) {
+		return // A repetition would wait behind the original. Liveness replaces a dead connection.
+	}
 	if (feed.state == feedAttaching || s.phase != phaseStarting && (feed.isAwaitingAttach() || feed.isAwaitingAck())) && !now.Before(feed.retryAt) {
 		if feed.isAwaitingAck() {
 			feed.redialDelay = getRetransmissionWait(ProgressTimeout + LivenessInterval)
@@ -179,6 +189,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		return nil
 	}
 	defer s.reviewFeeds(now)
+	feed.isAnswerPending = false
 	err := s.recordRelayRun(now, feed, state)
 	if feed.source.isRefusing = err != nil; err != nil {
 		feed.state = feedAttaching
@@ -203,6 +214,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	s.skipEarlierRuns(feed)
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
+		feed.isAnswerPending = feed.isAwaitingAck()
 	}
 	feed.gapEnd, feed.hasBackpressure = gapEnd, state.GetBackpressure()
 	feed.queueDelay = time.Duration(state.GetQueueDelayMs()) * time.Millisecond
@@ -303,7 +315,7 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 		return buffer, Requests{}
 	}
 	defer s.scheduleFeed(feed)
-	if feed.needsAttach {
+	if feed.isAnswerPending = true; feed.needsAttach {
 		feed.needsAttach = false
 		return buffer, Requests{Attach: true}
 	}

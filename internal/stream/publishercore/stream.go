@@ -56,6 +56,9 @@ type Config struct {
 	// IsTimeCorroborated is false while GetNetworkTime rests on one clock. No provisional run starts then, because
 	// subscribers have no payload key for a batch of the wrong hour.
 	IsTimeCorroborated func() bool
+	// GetLastAckTime returns when relay last sent an Ack of any stream, on the driver's clock. Streams take turns on a connection,
+	// so only its silence shows that a relay has stalled. It is nil for a stream that shares no connection.
+	GetLastAckTime func(relay protocol.RelayID) time.Time
 }
 
 // Route is what the ledger may change while a Stream runs.

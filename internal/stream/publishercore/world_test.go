@@ -66,6 +66,8 @@ type modelLink struct {
 	// turnInterval, when not 0, is the time between two calls of AppendFrames.
 	turnInterval time.Duration
 	nextTurnAt   time.Time
+	// attachCount counts the Attach frames.
+	attachCount int
 }
 
 // world runs publishers of one stream and its relays in virtual time.
@@ -221,7 +223,10 @@ func (p *testPublisher) runTurn(index int) {
 		return
 	}
 	link.isWritable, link.nextTurnAt = false, w.now.Add(link.turnInterval)
-	buffer, _ := p.AppendFrames(w.now, getRelayID(index), nil)
+	buffer, requests := p.AppendFrames(w.now, getRelayID(index), nil)
+	if requests.Attach {
+		link.attachCount++
+	}
 	if link.isSilent {
 		return
 	}

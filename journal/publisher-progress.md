@@ -1,0 +1,30 @@
+# A publisher times silence, and sizes its requests
+
+## Problem
+
+A publisher of thousands of streams had three fixed timeouts that measured duration. On a full link each expired although the peer was answering, and the repetition added to the queue that had caused it.
+
+| Timeout | On a full link | Bug |
+|---|---|---|
+| 5 s for each request of up to 1,000 run logs | All were cancelled and repeated at the same size | [Leases](bugs/fixed/lease-renewal-never-completes.md), [gaps](bugs/fixed/restart-on-slow-link-gives-gaps.md) |
+| 250 ms for an `Attach`, and 5 s for an `Ack` | Repeated behind the original | [Gaps](bugs/fixed/restart-on-slow-link-gives-gaps.md) |
+| 5 s for a stream's confirmation | Waiting for a turn counted as a stalled majority | [Failed confirmations](bugs/fixed/slow-majority-fails-many-streams.md) |
+
+## Choice
+
+- **The ledger.** Each pass over the due streams starts with batches of 32, and sizes the next for 1 s at the rate of the last, at most doubling. One timer for the pass, which every answer resets, replaces the timeouts of the submission and of the read.
+- **A relay.** A request without an answer is not repeated while its connection carries any stream's `Ack`, and an `Attach` not at all. A relay that follows the run without a gap is slow, not stalled, while such `Ack`s arrive.
+
+## Options
+
+These were reasoned, not built.
+
+| Option | Why not |
+|---|---|
+| Keep the batch size between passes, as a first prototype did | A size from fast reads also applied to submissions on a slower uplink, and to the first renewal after the link had slowed. Each then cost a false outage. |
+| Report an outage only when a smallest batch fails | An outage then takes two timeouts, which is all that `Close` waits. |
+| Only the timer, without sizing | The client leaves a node after 3 s, and drops the partial response. |
+| Count the 1 s that a start waits for further relays from their last `Ack` | One relay that answers only other streams could then hold a start for ever. |
+| Number the writes, to know exactly which request a relay has passed | An `Ack` names no write, so it needs a `Ping` after each. |
+
+A link whose rate falls to a fifth within one pass can still cause one false outage.
