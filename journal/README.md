@@ -50,6 +50,7 @@ is the design on paper that preceded the code.
 | | [audit-keys](audit-keys.md) | Each auditor has its own keys for a target, and relays have room for all of them |
 | | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
+| | [relay-output-queue](relay-output-queue.md) | Feeds wait in the relay, at the rate that the least delayed path shows |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |
 | | [network-cost](network-cost.md) | Raw system calls, and why whole networks miss their CPU target |
 | | [latency-budget](latency-budget.md) | A busy stream holds its writes and chains its batches; merging them slowed the audit |

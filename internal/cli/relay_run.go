@@ -34,7 +34,7 @@ type relayRunCommand struct {
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
 	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
 	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Size of the retained batches of all streams. They take up to 1.5 times as much memory. The default is 256."`
-	BandwidthMbit        uint32 `env:"STREAMJURY_BANDWIDTH_MBIT" placeholder:"MBIT" help:"Megabits a second that the host can send. Subscriptions beyond that are closed. The default is 1,000."`
+	BandwidthMbit        uint32 `env:"STREAMJURY_BANDWIDTH_MBIT" placeholder:"MBIT" help:"Megabits a second that the host can send. A burst beyond that waits, and subscriptions beyond it on average are closed. By default a burst waits only for a measured queue, and the average is 1,000."`
 	NoAutoMaintenance    bool   `env:"STREAMJURY_NO_AUTO_MAINTENANCE" help:"Only alert when the relay skips messages or its link loses packets. By default it also enters maintenance, which protects its stake."`
 	browserTLSFlags
 	auditEgressFlags
@@ -43,7 +43,10 @@ type relayRunCommand struct {
 func (c *relayRunCommand) Run(s *session) (err error) {
 	config := relaynode.Config{
 		DataDirectory: c.DataDirectory, ChecksItself: true, AllowsMaintenance: func() bool { return !c.NoAutoMaintenance },
-		Limits: relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(cmp.Or(c.HistoryMiB, defaultHistoryMiB)) << 20, LiveBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8},
+		Limits: relay.Limits{
+			MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(cmp.Or(c.HistoryMiB, defaultHistoryMiB)) << 20,
+			LiveBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8, OutputBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8,
+		},
 	}
 	endpoints := relay.ListenerConfig{Address: c.ListenAddress, WebSocketAddress: c.BrowserListenAddress}
 	if c.ListenAddress == "" {

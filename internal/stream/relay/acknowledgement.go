@@ -72,6 +72,7 @@ func (l *publisherLink) sendAck() {
 	}
 	if l.pendingPongs, l.unacknowledgedBytes, l.isAckDue = l.pendingPongs[:0], 0, false; len(output) > 0 {
 		l.ackedAt = l.shard.server.config.Now()
+		l.timeAck()
 		l.sendFrames(output)
 	}
 }

@@ -68,6 +68,8 @@ type Limits struct {
 	ReplayBytesPerSecond int
 	// LiveBytesPerSecond bounds the mean traffic of all subscriptions together. The default is 1 Gbit/s.
 	LiveBytesPerSecond uint64
+	// OutputBytesPerSecond is the rate of the uplink, with packet headers. By default only a measured queue slows the output.
+	OutputBytesPerSecond uint64
 }
 
 func (c *Config) applyDefaults() error {

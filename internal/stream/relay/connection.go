@@ -97,6 +97,9 @@ func (r refusedRole) stop()                                          {}
 
 func (c *connection) HandleOpen(socket eventloop.Socket) {
 	c.socket = socket
+	if handshake, isRead := socket.ReadProgress(); isRead {
+		c.shard.output.recordWrite(int(handshake.SentBytes))
+	}
 	c.shard.connections[c] = struct{}{}
 	c.requestCheck()
 	if err := c.role.start(); err != nil {
@@ -135,6 +138,7 @@ func (c *connection) recordAuthorization() {
 
 func (c *connection) sendFrames(frames []byte) {
 	if !c.hasSentClose {
+		c.shard.output.recordWrite(len(frames))
 		c.socket.Send(frames)
 	}
 }

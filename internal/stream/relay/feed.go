@@ -45,8 +45,10 @@ type feed struct {
 	isPage bool
 	// isWaitingForReplay is true while the feed is in its shard's replayQueue.
 	isWaitingForReplay bool
-	queue              []queuedFrame
-	repairs            []pendingRepair
+	// isWaitingForOutput is true while it is in the outputQueue, and hasOutputTurn from then until its write.
+	isWaitingForOutput, hasOutputTurn bool
+	queue                             []queuedFrame
+	repairs                           []pendingRepair
 	// laggedAt is the time of the last write while the feed causes backpressure, and otherwise zero.
 	laggedAt time.Time
 	// gapReachedAt is when the feed first waited at a gap since it was last at the head, or zero.
@@ -119,9 +121,11 @@ func (f *feed) queueFrame(head protocol.Sequence, frameType wire.FrameType, body
 	f.queue = append(f.queue, queuedFrame{head, wire.EncodeControl(frameType, body)})
 }
 
+// answerPing states only the cursor while batches wait, so that the Pong need not follow them. A higher head ahead of its batches
+// would prove a drop to an auditor.
 func (f *feed) answerPing(ping *apiv1.Ping) error {
 	view := f.stream.readView(maxSequence, maxSequence)
-	if f.isPaused() {
+	if f.isPaused() || f.isLive && !f.isPeer && f.shard.output.isBusy() {
 		view.head = min(view.head, f.cursor)
 	}
 	f.queueFrame(view.head, wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce(), Head: uint64(view.head), Stalled: view.isStalled})
@@ -210,7 +214,7 @@ func (f *feed) isStalledIn(view *streamView) bool {
 	return view.isStalled
 }
 
-// sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue, and for a gap that peers may fill.
+// sendLiveChunk reports false for batches that must wait in the outputQueue or the replayQueue, and for a gap that peers may fill.
 func (f *feed) sendLiveChunk(chunk relaycore.Chunk) bool {
 	if len(chunk.Frames) == 0 {
 		if f.minPublishTime == 0 && !f.mustDeclareGap(chunk) {
@@ -225,7 +229,8 @@ func (f *feed) sendLiveChunk(chunk relaycore.Chunk) bool {
 		return true
 	}
 	counters, isBacklog := &f.shard.counters, f.cursor < f.backlogEnd
-	if isBacklog && !f.spendReplayCredit(len(chunk.Frames)+writeCost) {
+	chunk, hasTurn := f.takeOutputTurn(chunk)
+	if !hasTurn || isBacklog && !f.spendReplayCredit(len(chunk.Frames)+writeCost) {
 		return false
 	}
 	if f.batchLimit.maxCount > 0 {
@@ -240,6 +245,9 @@ func (f *feed) sendLiveChunk(chunk relaycore.Chunk) bool {
 		counters.DeliveredBytes += uint64(len(chunk.Frames))
 	}
 	counters.WriteCount++
+	if f.shard.timed.missingCount > 0 && !f.isPeer {
+		f.shard.timed.addSubscriberWrite(f.connection)
+	}
 	f.cursor = chunk.Last
 	f.sendFrames(chunk.Frames)
 	// A peer would let one slow relay slow the stream, although a majority and every subscriber keep up.

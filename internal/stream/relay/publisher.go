@@ -39,6 +39,9 @@ type publisherLink struct {
 	// isAckDue means that pendingAcks has news for the publisher, which waits for no timer.
 	isAckDue bool
 	ackedAt  time.Time
+	// timedAck is nil unless an Ack tests the uplink. timedAtBytes is outputClock.sentBytes at the last such Ack.
+	timedAck     *timedWrite
+	timedAtBytes int64
 	// pendingPongs has the nonces of the unanswered Pings.
 	pendingPongs []uint64
 	// postedMutex guards postedAcks, which other goroutines have added for pendingAcks.
@@ -102,6 +105,7 @@ func (l *publisherLink) handleFrames(frames []wire.Frame) error {
 	l.meanInterval += (now.Sub(l.receivedAt) - l.meanInterval) / 4
 	l.receivedAt, l.pingedAt = now, time.Time{}
 	l.isSuspect.Store(false)
+	l.checkTimedAck()
 	for _, frame := range frames {
 		if err := l.handleFrame(frame); err != nil {
 			return err

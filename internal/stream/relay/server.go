@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,9 +42,14 @@ type Server struct {
 	collector   prometheus.Collector
 	lossReports chan LossReport
 	ticker      *ticker
-	ctx         context.Context
-	cancel      context.CancelFunc
-	workers     sync.WaitGroup
+	// sampleRequests wakes runUplinkMeter.
+	sampleRequests chan struct{}
+	// hasTimedSubscriber is true once the current sample has a write to a subscriber.
+	hasTimedSubscriber atomic.Bool
+	output             outputClock
+	ctx                context.Context
+	cancel             context.CancelFunc
+	workers            sync.WaitGroup
 	// workerMutex orders startWorker and the end of ctx. No other mutex is acquired while it is held.
 	workerMutex sync.Mutex
 
@@ -77,20 +83,23 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
 	s := &Server{
-		config:        config,
-		nodeKey:       config.Key.Public(),
-		lossReports:   make(chan LossReport, maxQueuedLossReports),
-		ticker:        newTicker(timer.NewPrecise()),
-		ringLimiter:   rate.NewLimiter(followRate, 4*followRate),
-		followLimiter: rate.NewLimiter(followRate, 4*followRate),
-		refillLimiter: rate.NewLimiter(refillRate, refillRate/2),
-		refillSlots:   semaphore.NewWeighted(maxRefillCount),
-		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
-		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
-		streams:       make(map[protocol.StreamID]*stream),
-		subscribers:   admission.NewCapacity[*subscriber](),
-		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
+		config:         config,
+		nodeKey:        config.Key.Public(),
+		lossReports:    make(chan LossReport, maxQueuedLossReports),
+		sampleRequests: make(chan struct{}, 1),
+		output:         outputClock{startedAt: time.Now()},
+		ticker:         newTicker(timer.NewPrecise()),
+		ringLimiter:    rate.NewLimiter(followRate, 4*followRate),
+		followLimiter:  rate.NewLimiter(followRate, 4*followRate),
+		refillLimiter:  rate.NewLimiter(refillRate, refillRate/2),
+		refillSlots:    semaphore.NewWeighted(maxRefillCount),
+		fillLimiter:    rate.NewLimiter(followRate, 4*followRate),
+		replayLimiter:  rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
+		streams:        make(map[protocol.StreamID]*stream),
+		subscribers:    admission.NewCapacity[*subscriber](),
+		probes:         admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
+	s.output.setByteRate(float64(config.Limits.OutputBytesPerSecond), 0)
 	if config.Limits.MaxConnections == 0 {
 		s.subscribers.MaxExemptCount = rules.AuditConnectionCount
 	}
@@ -121,6 +130,7 @@ func (s *Server) startWorkers() (err error) {
 		s.workers.Go(s.admitClients)
 	}
 	s.workers.Go(s.runMaintenance)
+	s.workers.Go(s.runUplinkMeter)
 	s.workers.Go(s.deliverLossReports)
 	return nil
 }

@@ -17,6 +17,8 @@ type shard struct {
 	fanOuts     map[*fanOut]struct{}
 	checks      connectionChecks
 	replay      replayQueue
+	output      outputQueue
+	timed       timedWrites
 	delay       delayMeter
 	counters    Counters
 	closeCounts map[apiv1.CloseCode]uint64
@@ -32,7 +34,7 @@ func startShard(server *Server, index int) (*shard, error) {
 		connections: make(map[*connection]struct{}), publishers: make(map[*publisherLink]struct{}),
 		fanOuts: make(map[*fanOut]struct{}), closeCounts: make(map[apiv1.CloseCode]uint64),
 	}
-	sh.replay.shard = sh
+	sh.replay.shard, sh.output.shard = sh, sh
 	return sh, nil
 }
 
@@ -41,6 +43,7 @@ func (s *Server) pickShard() *shard { return s.shards[rand.IntN(len(s.shards))] 
 func (sh *shard) checkPublishers() {
 	for link := range sh.publishers {
 		link.checkLiveness(sh.server.config.Now())
+		link.checkTimedAck()
 		link.sendAck()
 	}
 }

@@ -66,6 +66,8 @@ type Statistics struct {
 
 	// The remaining fields are current values. SubscriptionCount includes backup links.
 	ConnectionCount, SubscriptionCount, HistoryBytes int
+	// WaitingFeedCount counts the subscriptions whose batches wait for the uplink.
+	WaitingFeedCount int
 	// ReclaimableBytes is the part of HistoryBytes that is evicted when other batches need the memory.
 	ReclaimableBytes int
 	// StreamCount and the counts below leave out the streams that are draining.
@@ -86,6 +88,7 @@ func (s *Server) GetStatistics() Statistics {
 		sh.Execute(func() {
 			statistics.addCounters(&sh.counters)
 			statistics.ConnectionCount += len(sh.connections)
+			statistics.WaitingFeedCount += sh.output.countFeeds()
 			for code, count := range sh.closeCounts {
 				statistics.CloseCounts[code] += count
 			}
@@ -142,6 +145,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("connections", "Established connections.", statistics.ConnectionCount)
 	sendGauge("subscriptions", "Subscribers' connections, backup links included.", statistics.SubscriptionCount)
+	sendGauge("waiting_subscriptions", "Subscriptions whose batches wait because the uplink is full.", statistics.WaitingFeedCount)
 	sendGauge("streams", "Assigned streams.", statistics.StreamCount)
 	sendGauge("stalled_streams", "Streams on which the relay is not current although their publisher may be running.", statistics.StalledStreamCount)
 	sendGauge("unpublished_streams", "Streams that have no known publisher.", statistics.UnpublishedStreamCount)

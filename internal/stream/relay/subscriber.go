@@ -177,7 +177,7 @@ func (sub *subscriber) stop() {
 
 func (sub *subscriber) checkTimeouts(now time.Time) (nextAt time.Time, err error) {
 	sub.recordDemand()
-	isBlocked := sub.socket.IsBlocked()
+	isBlocked := sub.socket.IsBlocked() || sub.isWaitingForOutput
 	if isBlocked {
 		sub.stream.recordBacklog(now)
 	}

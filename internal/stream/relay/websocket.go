@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 
 	"github.com/coder/websocket"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/platform/overload"
 	"github.com/streamjury/streamjury/internal/platform/transport"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
+	"github.com/streamjury/streamjury/internal/stream/relay/eventloop"
 )
 
 const maxWebSocketHeaderBytes = 8 << 10
@@ -87,7 +89,12 @@ func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 
 type webSocketConn struct {
 	net.Conn
-	accepted net.Conn
+	accepted eventloop.MeteredConn
+}
+
+// SyscallConn lets the event loop read the kernel's account of the socket.
+func (c webSocketConn) SyscallConn() (syscall.RawConn, error) {
+	return c.accepted.Conn.(syscall.Conn).SyscallConn()
 }
 
 // Close closes the socket first, so that no closing handshake waits for a frozen client.

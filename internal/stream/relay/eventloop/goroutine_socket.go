@@ -3,6 +3,7 @@ package eventloop
 import (
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -73,6 +74,15 @@ func (g *goroutineSocket) IsBlocked() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return len(g.pending) >= bufferSize
+}
+
+func (g *goroutineSocket) ReadProgress() (progress Progress, isRead bool) {
+	if system, isSystem := g.plaintext.(syscall.Conn); isSystem {
+		if raw, err := system.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { progress, isRead = readProgress(descriptor) }) // It fails only after Close.
+		}
+	}
+	return progress, isRead
 }
 
 func (g *goroutineSocket) Prefetch() byte { return 0 }

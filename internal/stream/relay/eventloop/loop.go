@@ -29,6 +29,8 @@ type Socket interface {
 	Send(frames []byte)
 	// IsBlocked reports whether the client is behind. Handler.HandleWritable is called when it no longer is.
 	IsBlocked() bool
+	// ReadProgress reports false if the connection is closed, or the kernel has no account of it.
+	ReadProgress() (Progress, bool)
 	// Prefetch loads the state that Send needs into the CPU cache. The result only keeps the loads from being removed.
 	Prefetch() byte
 	// Close sends what is pending, for at most two seconds, and then releases the connection.

@@ -113,10 +113,8 @@ func (k *pollSocket) Send(frames []byte) {
 // updateCoalescing turns Nagle's algorithm on while the path is congested. A connection then sends one partial packet
 // in each round trip, so the packet rate falls as the queue grows (journal/subscriber-overload.md).
 func (k *pollSocket) updateCoalescing() {
-	var info unix.TCPInfo
-	size := uint32(unix.SizeofTCPInfo)
-	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(k.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
-		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
+	info, isRead := readTCPInfo(uintptr(k.descriptor))
+	if !isRead {
 		return
 	}
 	isCongested := time.Duration(int64(info.Rtt)-int64(info.Min_rtt))*time.Microsecond > maxQueueingDelay
@@ -130,6 +128,8 @@ func (k *pollSocket) updateCoalescing() {
 }
 
 func (k *pollSocket) IsBlocked() bool { return k.hasFailed || len(k.pending) > 0 }
+
+func (k *pollSocket) ReadProgress() (Progress, bool) { return readProgress(uintptr(k.descriptor)) }
 
 func (k *pollSocket) Prefetch() (sum byte) {
 	const cacheLineSize = 64

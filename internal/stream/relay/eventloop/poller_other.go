@@ -51,3 +51,5 @@ func (p *poller) wake() {
 func (p *poller) handleEvents(bool) bool { return false }
 
 func (p *poller) close() { close(p.closed) }
+
+func readProgress(uintptr) (Progress, bool) { return Progress{}, false }
