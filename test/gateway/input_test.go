@@ -4,7 +4,6 @@ package gateway_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,8 +19,6 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 	"github.com/stretchr/testify/require"
-
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 var lossNotice = regexp.MustCompile(`^(\d+) messages through sequence \d+ may be lost`)
@@ -355,20 +352,14 @@ func testUnicodeForm(t *testing.T, n *network) {
 		requirePost(t, http.StatusOK, g.httpURL+url.PathEscape(name), "")
 	}
 
-	var getErr, latestErr error
-	response, err := http.Head(g.httpURL + url.PathEscape(decomposed))
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	if response.StatusCode != http.StatusOK {
-		getErr = errors.New(response.Status)
+	wildcardReader := n.startGateway("unicode-reader", "--subscribe", n.getURL("dead", "Z*"))
+	for _, reader := range []gateway{g, wildcardReader} {
+		require.Equal(t, "Z\u00fcrich", openEvents(t, reader.httpURL+url.PathEscape(decomposed), "")("subscribed").Stream)
+		reply, err := connectNATS(t, reader.natsAddress).Request("streamjury.latest."+decomposed, nil, waitTimeout)
+		require.NoError(t, err)
+		require.Empty(t, reply.Header.Get("Streamjury-Error"))
 	}
-	expectedfailure.Require(t, "decomposed-name-is-unknown", getErr, "404")
-	reply, err := connectNATS(t, g.natsAddress).Request("streamjury.latest."+decomposed, nil, waitTimeout)
-	require.NoError(t, err)
-	if text := reply.Header.Get("Streamjury-Error"); text != "" {
-		latestErr = errors.New(text)
-	}
-	expectedfailure.Require(t, "decomposed-name-is-unknown", latestErr, "watchlist has no stream")
+	require.Equal(t, "Z\u00fcrich", openEvents(t, wildcardReader.httpURL+url.PathEscape("Zu\u0308*"), "")("subscribed").Stream)
 }
 
 // TestInputWithoutMajority fills the HTTP API with POSTs that cannot be confirmed, and then stops the gateway under a feed.

@@ -63,6 +63,8 @@ type gateway struct {
 	// receiver serves the NATS output, and sharedReceiver the clients that have subscriptions of their own.
 	receiver, sharedReceiver *subscriber.Client
 	readiness                readiness
+	// forwarded maps a stream's name to an *atomic.Uint64, with the highest cursor from which the NATS output has continued.
+	forwarded sync.Map
 	// maxStoreSize is the limit of the embedded JetStream in bytes, or 0.
 	maxStoreSize int64
 	// httpTask ends once no HTTP request is served.

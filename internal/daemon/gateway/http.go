@@ -189,8 +189,7 @@ func isWatchlistID(id string) bool {
 }
 
 // parseWatchRequest returns the HTTP status of any error.
-func (g *gateway) parseWatchRequest(request *http.Request) (result subscriber.WatchRequest, status int, err error) {
-	pattern := request.PathValue("name")
+func (g *gateway) parseWatchRequest(request *http.Request, pattern string) (result subscriber.WatchRequest, status int, err error) {
 	if result = g.selectStreams(pattern); len(result.Sources) == 0 {
 		return result, http.StatusNotFound, fmt.Errorf("the gateway's watchlist has no stream that matches %q", pattern)
 	}
@@ -233,17 +232,17 @@ func parseFlag(query url.Values, name string) (bool, error) {
 
 // handleSubscribe sends server-sent events until the client disconnects or is too slow.
 func (g *gateway) handleSubscribe(writer http.ResponseWriter, request *http.Request) {
-	pattern := request.PathValue("name")
-	requested, status, err := g.parseWatchRequest(request)
+	share := rand.Text() // A GET waits for no stream, so only the total bounds it.
+	if !g.acquireHTTPSlot(writer, request.PathValue("name"), share, false) {
+		return
+	}
+	defer g.httpSlots.releaseSlot(share)
+	pattern := g.resolveStreamName(request.Context(), request.PathValue("name"))
+	requested, status, err := g.parseWatchRequest(request, pattern)
 	if err != nil {
 		writeDocument(writer, status, document{Stream: pattern, Error: err.Error()})
 		return
 	}
-	share := rand.Text() // A GET waits for no stream, so only the total bounds it.
-	if !g.acquireHTTPSlot(writer, pattern, share, false) {
-		return
-	}
-	defer g.httpSlots.releaseSlot(share)
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Accel-Buffering", "no")

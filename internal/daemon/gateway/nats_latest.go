@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/nats-io/nats.go"
+	"golang.org/x/text/unicode/norm"
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/platform/retry"
@@ -90,12 +91,30 @@ func (s *latestService) handleRequest(ctx context.Context, message *nats.Msg) er
 	pattern, patternErr := wire.ParsePattern(subject)
 	if err := cmp.Or(ctx.Err(), subjectErr, patternErr); err != nil {
 		return err
-	} else if len(s.selectStreams(name).Sources) == 0 || protocol.IsWildcard(name) {
+	}
+	request := latestRequest{reply: message.Reply, pattern: pattern, deadline: time.Now().Add(s.Timeout)}
+	if norm.NFC.IsNormalString(name) {
+		return s.addRequest(ctx, name, request)
+	} else if !s.slots.tryAcquire(name, false) {
+		return errTooManyRequests
+	}
+	s.tasks.Go(func() { // The wait for the issuer must delay no other request.
+		resolved := s.resolveStreamName(ctx, name)
+		s.slots.releaseSlot(name)
+		if err := s.addRequest(ctx, resolved, request); err != nil {
+			s.sendEnd(request.reply, nats.Header{}, err)
+		}
+	})
+	return nil
+}
+
+func (s *latestService) addRequest(ctx context.Context, name string, request latestRequest) error {
+	if len(s.selectStreams(name).Sources) == 0 || protocol.IsWildcard(name) {
 		return fmt.Errorf("the gateway's watchlist has no stream %q", name)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request, current := latestRequest{reply: message.Reply, pattern: pattern, deadline: time.Now().Add(s.Timeout)}, s.subscriptions[name]
+	current := s.subscriptions[name]
 	if current != nil {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()

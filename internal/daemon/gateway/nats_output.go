@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +34,6 @@ type natsOutput struct {
 	cursors subscriber.Cursors
 	// index is nil unless JetStream stores the output.
 	index *replayIndex
-	// forwarded maps a stream's name to an *atomic.Uint64, with the highest cursor from which the output has continued.
-	forwarded sync.Map
 	// hasResumed means that a stream without an event starts at a cursor or its oldest message, and not at its next one.
 	hasResumed atomic.Bool
 }
