@@ -48,6 +48,7 @@ type feed struct {
 	attachCount int
 	// isAnswerPending is true from a request or write to the next Ack, unless that acknowledges only a part of the sent batches.
 	isAnswerPending bool
+	ackedAt         time.Time
 
 	// The relay has been sent, and has acknowledged, the batches through these messages. It lacks the one at gapEnd.
 	sent, acknowledged, gapEnd protocol.Sequence
@@ -189,7 +190,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		return nil
 	}
 	defer s.reviewFeeds(now)
-	feed.isAnswerPending = false
+	feed.isAnswerPending, feed.ackedAt = false, now
 	err := s.recordRelayRun(now, feed, state)
 	if feed.source.isRefusing = err != nil; err != nil {
 		feed.state = feedAttaching

@@ -52,7 +52,7 @@ func (s *Stream) GetRunUpdate() *apiv1.RunUpdate {
 
 // HandleLedgerFailure reports that a request has timed out or failed.
 func (s *Stream) HandleLedgerFailure(now time.Time) {
-	s.run.hasLedgerFailed, s.run.blockedSince, s.run.readAt = true, time.Time{}, time.Time{}
+	s.run.hasLedgerFailed, s.run.blockedSince, s.run.relaysAskedAt, s.run.readAt = true, time.Time{}, time.Time{}, time.Time{}
 	for _, feed := range s.feeds {
 		if s.isBlockedWithoutLedger(now, feed) {
 			s.continueProvisionally(now, feed.proof.GetRun().Generation)
@@ -115,9 +115,27 @@ func (s *Stream) registerRun(now time.Time) {
 	case s.phase == phaseStopped:
 	case !r.isInterrupted:
 		s.proposeGeneration(now, r.provisional)
-	case s.phase == phaseRunning && !s.awaitsStandby(now, s.findBlockingGeneration(now)):
+	case s.phase == phaseRunning && !s.awaitsRelayRuns(now) && !s.awaitsStandby(now, s.findBlockingGeneration(now)):
 		s.proposeGeneration(now, max(r.read.getNextGeneration(), s.getGeneration()+1))
 	}
+}
+
+// awaitsRelayRuns sends a heartbeat unless the relays have just answered, and schedules a read until they do. They tell an idle
+// publisher of a standby only in answer to a frame.
+func (s *Stream) awaitsRelayRuns(now time.Time) bool {
+	r := &s.run
+	isOutdated := func(feed *feed) bool {
+		return feed.state != feedDisconnected && now.Sub(feed.ackedAt) >= minorityTimeout
+	}
+	if s.countFeeds(isOutdated) == 0 || !r.relaysAskedAt.IsZero() && now.Sub(r.relaysAskedAt) >= minorityTimeout {
+		return false
+	}
+	if r.relaysAskedAt.IsZero() {
+		r.relaysAskedAt = now
+		s.broadcastStatement(now, nil)
+	}
+	s.scheduleRead(now.Add(maintenanceInterval))
+	return true
 }
 
 // continueRun handles a log whose last run is this one.
@@ -144,7 +162,7 @@ func (s *Stream) continueRun(now time.Time) {
 	case r.registered >= r.provisional:
 		r.provisional = s.getGeneration()
 	}
-	r.isInterrupted, r.lease = false, newLease(r.read)
+	r.isInterrupted, r.relaysAskedAt, r.lease = false, time.Time{}, newLease(r.read)
 	if s.phase == phaseRunning {
 		s.updateFlags(now)
 	}

@@ -38,6 +38,8 @@ type runState struct {
 	provisional wire.Generation
 	// isInterrupted means that the ledger cannot continue the generation in use, as after a restore.
 	isInterrupted bool
+	// relaysAskedAt is zero unless the run has asked the relays for a standby since that interruption.
+	relaysAskedAt time.Time
 	// overlappingSince is zero unless an earlier run may still confirm.
 	overlappingSince time.Time
 	// blockedSince is zero unless the run has been last in the log, and below a relay's position, since then.

@@ -1,7 +1,6 @@
 package publishercore
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // Package streamsim checks the runs under faults. These tests pin the documented timing.
@@ -318,12 +316,7 @@ func TestIdlePublisherLeavesTheStreamToItsStandbyAfterARestore(t *testing.T) {
 	w.advanceTime(renumberingDelay / 2)
 	standby.isCutOffFromLedger = false
 	w.advanceTime(4 * renumberingDelay)
-	require.NotEqual(t, running.IsSuperseded(), standby.IsSuperseded())
-	var violation error
-	if standby.IsSuperseded() {
-		violation = errors.New("the publisher that started last is superseded")
-	}
-	expectedfailure.Require(t, "idle-publisher-wins-after-restore", violation, "started last is superseded")
+	require.Equal(t, []bool{true, false}, []bool{running.IsSuperseded(), standby.IsSuperseded()})
 }
 
 func TestFullGenerationContinuesWithoutAGapOrProvisionally(t *testing.T) {

@@ -9,7 +9,6 @@ publisher registered again first, and the standby exited as superseded. Subscrib
 
 **Fix.** Both wait in the same way.
 
-**Limit.** An old publisher that has sent no frame since the standby's start does not know of it, and can still win after a restore.
-Waiting after every restore would cover that, and delay every stream's registration.
+**Limit.** An old publisher that has sent no frame since the standby's start did not know of it, until [a later fix](idle-publisher-wins-after-restore.md).
 
 **Test.** `TestProvisionalStandbyRegistersFirstAfterARestore` in internal/stream/publishercore fails without the fix.
