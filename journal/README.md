@@ -20,6 +20,7 @@ is the design on paper that preceded the code.
 | | [assumptions-review](assumptions-review.md) | Faults that a reading against the libraries and hostile input found, and those left |
 | Data path | [sequence-numbers](sequence-numbers.md) | Numbering starts at the clock, and each message names its predecessor |
 | | [registered-runs](registered-runs.md) | The ledger orders publishers' runs, and a lease bounds how long one confirms without it |
+| | [restored-ids](restored-ids.md) | A restore skips the stream IDs that the lost history may have used |
 | | [publisher-start](publisher-start.md) | A publisher dials stream by stream, at the rate of its processors |
 | | [publisher-progress](publisher-progress.md) | A publisher times silence, and sizes its requests to the ledger by the measured rate |
 | | [data-path-size](data-path-size.md) | What the data path's lines are, and why they did not shrink |

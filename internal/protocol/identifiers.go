@@ -4,7 +4,7 @@ package protocol
 // RelayID identifies a relay. The ledger assigns IDs densely from 1 and never reuses one; 0 means no relay.
 type RelayID uint32
 
-// StreamID identifies a stream. The ledger assigns IDs densely from 1 and never reuses one.
+// StreamID identifies a stream. The ledger assigns ascending IDs from 1 and never reuses one. A restore skips a range.
 type StreamID uint32
 
 // SponsorID identifies an admitted sponsor. The ledger assigns IDs densely from 1.

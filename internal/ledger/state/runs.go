@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -23,6 +24,10 @@ const (
 	unitsPerRunUpdate = 2
 	// runStatusRulesVersion adds StreamRoute.run_status, continues the generations of a name, and lets a restore's run last.
 	runStatusRulesVersion = 5
+	// A restore skips MaxStreamCount stream IDs, and one more for each msPerSkippedID that it loses, up to maxSkippedID. The
+	// second part separates two restores of one backup.
+	msPerSkippedID = 10
+	maxSkippedID   = math.MaxUint32 / 2
 )
 
 func (s *State) hasRunLogs() bool { return s.rules.version >= runlog.RulesVersion }
@@ -172,7 +177,9 @@ func (s *State) RecordRestore(restoredAt protocol.Timestamp) {
 	if !s.hasRunLogs() {
 		return
 	}
-	s.header.RestoredAtMs = int64(restoredAt)
+	if s.header.RestoredAtMs = int64(restoredAt); s.rules.version >= runStatusRulesVersion {
+		s.skipLostStreamIDs(restoredAt)
+	}
 	for _, live := range s.liveStreams {
 		s.changeRunLog(live, func() {
 			s.addForgottenRuns(live)
@@ -183,8 +190,15 @@ func (s *State) RecordRestore(restoredAt protocol.Timestamp) {
 	}
 }
 
+// skipLostStreamIDs keeps a new stream from taking the ID of a lost one, whose publisher could then confirm messages at its relays.
+func (s *State) skipLostStreamIDs(restoredAt protocol.Timestamp) {
+	skippedCount := MaxStreamCount + max(0, int64(restoredAt)-s.header.TimeMs)/msPerSkippedID
+	s.streams.lastID = max(s.streams.lastID, uint32(min(int64(s.streams.lastID)+skippedCount, maxSkippedID)))
+	s.header.LastStreamId = s.streams.lastID
+}
+
 // addForgottenRuns also applies to a stream that is created soon after a restore. The lost history may have had one with the
-// same ID and name, whose publisher still runs.
+// same name, whose subscribers need a gap.
 func (s *State) addForgottenRuns(restored *stream) {
 	restoredAt, maxOfflineMs := s.header.RestoredAtMs, runlog.GetMaxOfflineMs(restored.Record.Settings)
 	if restored.isOpen() && restoredAt != 0 && s.header.TimeMs < restoredAt+maxOfflineMs {

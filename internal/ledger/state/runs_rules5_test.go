@@ -1,13 +1,17 @@
 package state_test
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/runlog"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
@@ -53,23 +57,48 @@ func TestRunOfARestoreOutlastsEveryLeaseUntilItIsDeclaredDead(t *testing.T) {
 	})
 }
 
-func TestStreamThatIsCreatedAfterARestoreOutlastsTheLostOnesLease(t *testing.T) {
+func TestStreamThatIsCreatedAfterARestoreHasAHigherIDThanEveryLostOne(t *testing.T) {
+	runUnderRules4And5(t, func(network runsNetwork, isFixed bool) {
+		copyNetwork := func(source *statetest.Network) *statetest.Network {
+			var snapshot bytes.Buffer
+			require.NoError(t, source.WriteSnapshot(&snapshot))
+			restored, err := state.ReadSnapshot(source.GetGenesis(), &snapshot)
+			require.NoError(t, err)
+			return source.Fork(t, restored)
+		}
+		orders := []*apiv1.StreamOrder{newOrder("forgotten", 5, 500, 5000), newOrder("other", 5, 500, 5000)}
+		lostIDs := copyNetwork(network.Network).CreateStreams(orders...)
+		for _, delay := range []time.Duration{0, time.Minute, time.Hour} { // Each restore loses the one before it.
+			restored := copyNetwork(network.Network)
+			restored.RecordRestore(network.GetTime().Add(delay))
+			restarted := copyNetwork(restored)
+			ids := restarted.CreateStreams(orders...)
+			require.Equal(t, isFixed, ids[0] > lostIDs[1], "delay of %s", delay)
+			require.NoError(t, copyNetwork(restarted).CheckInvariants())
+			lostIDs = ids
+		}
+	})
+}
+
+func TestRestoreOfEarlierRulesOutlastsALostLease(t *testing.T) {
 	const lostMaxOffline = 24 * time.Hour
-	for delay, expectedViolation := range map[time.Duration]string{time.Minute: "ends before the lease", runlog.DefaultMaxOffline: "has no run"} {
-		network := runsNetwork{launchNetworkWithRules(t, 5, 5, largeStake, newOrder("quotes", 5, 500, 5000))}
-		restoredAt := network.GetTime()
-		network.RecordRestore(restoredAt)
-		network.SealAndReveal(restoredAt.Add(delay))
-		network.CreateStreams(newOrder("forgotten", 5, 500, 5000))
-		require.GreaterOrEqual(t, runlog.GetLastRun(network.getLog()).GetMaxOfflineMs(), lostMaxOffline.Milliseconds(), "a stream of the backup")
+	for version, expectedViolation := range map[uint32]string{3: "has no run", 4: "ends before the lease"} {
+		network := runsNetwork{launchNetworkWithRules(t, version, 5, largeStake, newOrder("quotes", 5, 500, 5000))}
+		network.RecordRestore(network.GetTime())
 		var violation error
-		if run := runlog.GetLastRun(network.GetStreamRuns(2).GetLog()); run == nil {
+		if run := runlog.GetLastRun(network.getLog()); run == nil {
 			violation = errors.New("the stream has no run of the restore")
 		} else if run.MaxOfflineMs < lostMaxOffline.Milliseconds() {
 			violation = errors.New("the run of the restore ends before the lease")
 		}
-		expectedfailure.Require(t, "stream-after-restore-misses-lease", violation, expectedViolation)
+		expectedfailure.Require(t, "restore-of-earlier-rules-misses-lease", violation, expectedViolation)
 	}
+}
+
+func TestRestoreWithAWrongClockLeavesHalfOfTheStreamIDs(t *testing.T) {
+	network := launchNetworkWithRules(t, 5, 5, largeStake, newOrder("quotes", 5, 500, 5000))
+	network.RecordRestore(network.GetTime().Add(100 * 365 * 24 * time.Hour))
+	require.Equal(t, math.MaxInt32, network.GetStreamCount())
 }
 
 func TestRouteStatesWhenTheOverlapOfAnEndedRunIsOver(t *testing.T) {
