@@ -40,6 +40,7 @@ is the design on paper that preceded the code.
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | | [primary-and-backup](primary-and-backup.md) | A subscriber keeps its primary and adds a backup; replaces failover and repair connections |
 | | [crowded-hosts](crowded-hosts.md) | Only a slow answer is evidence of congestion, and it lengthens the timeouts |
+| | [recovery-budget](recovery-budget.md) | A client pays for suspicion from one budget, and a prompt handshake refunds its dial |
 | | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |
 | | [loss-attribution](loss-attribution.md) | Which losses a subscriber charges to its primary |
 | | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |

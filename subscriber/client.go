@@ -50,6 +50,9 @@ type Client struct {
 	issuers   *issuerclient.Pool
 	verifiers *lru.Cache[streamKeys, *wire.SharedVerifier]
 	dials     *dialGate
+	// budget requires all subscriptions to measure time from createdAt.
+	budget    subscribercore.RecoveryBudget
+	createdAt time.Time
 	// freeBytes is what the subscriptions leave of Config.BufferSize.
 	freeBytes, subscriptionCount atomic.Int64
 }
@@ -60,7 +63,7 @@ func NewClient(config Config) *Client {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	verifiers, _ := lru.New[streamKeys, *wire.SharedVerifier](verifierCacheSize) // It fails only for a size below 1.
-	client := &Client{config: config, issuers: issuerclient.NewPool(config.Dial), verifiers: verifiers, dials: newDialGate()}
+	client := &Client{config: config, issuers: issuerclient.NewPool(config.Dial), verifiers: verifiers, dials: newDialGate(), createdAt: time.Now()}
 	client.freeBytes.Store(cmp.Or(config.BufferSize, defaultBufferSize))
 	return client
 }

@@ -34,12 +34,11 @@ var timers timer.Queue
 // Subscription receives one stream. It reads, repairs and reconnects in the background, whether or not Next is being
 // called, until its queue is full. Next may be called from one goroutine at a time, and the other methods from any.
 type Subscription struct {
-	client    *Client
-	request   Request
-	key       identity.PrivateKey
-	issuer    *issuerclient.Session
-	logger    *slog.Logger
-	createdAt time.Time
+	client  *Client
+	request Request
+	key     identity.PrivateKey
+	issuer  *issuerclient.Session
+	logger  *slog.Logger
 	// lifetime ends with the core, and started is closed when the core has fixed its start.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -92,8 +91,8 @@ func (s signal) notify() {
 func newSubscription(client *Client, request Request, mode subscribercore.Mode, patterns []wire.Pattern) *Subscription {
 	s := &Subscription{
 		client: client, request: request, key: identity.GenerateKey(), logger: client.config.Logger.With("stream", request.Source.StreamName),
-		createdAt: time.Now(), started: make(chan struct{}), reader: reader{patterns: patterns, since: request.getSince(), cursor: request.AfterSequence}, links: map[RelayID]*link{},
-		core: subscribercore.NewSubscription(subscribercore.Config{Mode: mode, HasLiveBackup: request.LiveBackup, Random: rand.Float64}),
+		started: make(chan struct{}), reader: reader{patterns: patterns, since: request.getSince(), cursor: request.AfterSequence}, links: map[RelayID]*link{},
+		core: subscribercore.NewSubscription(subscribercore.Config{Mode: mode, HasLiveBackup: request.LiveBackup, Random: rand.Float64, Budget: &client.budget}),
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.issuer = client.issuers.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, request.Source.StreamName, s.key)
@@ -106,8 +105,10 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	return s
 }
 
-// getTime reads the subscription's clock, which no step of the wall clock affects.
-func (s *Subscription) getTime() time.Time { return time.Unix(0, 0).Add(time.Since(s.createdAt)) }
+// getTime reads the client's clock, which no step of the wall clock affects.
+func (s *Subscription) getTime() time.Time {
+	return time.Unix(0, 0).Add(time.Since(s.client.createdAt))
+}
 
 func (s *Subscription) start(ctx context.Context) error {
 	// The request would grow the stack of the caller, which goes on to wait in Next.

@@ -77,7 +77,7 @@ func TestExpiryDuringIssuerOutageIsExplainedAndCostsFewDials(t *testing.T) {
 	f.applyGrant(f.message, nil)
 	f.scheduleRenewals()
 	require.Eventually(t, func() bool { return f.GetStats().Dials > 6 }, time.Minute, 10*time.Millisecond)
-	require.Greater(t, time.Since(f.createdAt), ticketLifetime+time.Second)
+	require.Greater(t, time.Since(f.client.createdAt), ticketLifetime+time.Second)
 	status := f.GetStatus()
 	require.Equal(t, StateUnreachable, status.State)
 	require.ErrorContains(t, status.Cause, "TICKET_EXPIRED")

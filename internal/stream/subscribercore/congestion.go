@@ -55,6 +55,9 @@ func (s *Subscription) measureAnswer(relay *relayState, event LinkEvent) {
 	case event.Kind == LinkTick:
 		link.congestedTimeout = s.getCongestedTimeout()
 	case event.Kind == LinkAck && !link.isOpen:
+		if !event.IsStalled {
+			s.config.Budget.recordHandshake(s.getRelayKey(relay), elapsed)
+		}
 		s.recordRoundTrip(relay, (elapsed / handshakeRoundTrips).Truncate(time.Microsecond))
 	case event.Kind == LinkAck && link.isAwaitingResponse(), event.Kind == LinkPong && link.isAwaitingPong:
 		s.recordRoundTrip(relay, elapsed)

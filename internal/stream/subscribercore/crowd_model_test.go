@@ -30,6 +30,15 @@ type crowd struct {
 	idleAt        time.Time
 	devices       []*device
 	dialCount     int
+	relayCount    int
+	// hasFullPackets means that frames save nothing by sharing a segment.
+	hasFullPackets bool
+	// fanOutTime is the time over which a frame reaches the devices in turn.
+	fanOutTime time.Duration
+	// budget, unless nil, makes the devices the subscriptions of one client.
+	budget *RecoveryBudget
+	// recordsVector keeps the steps, and uses only the randomness and events of a vector.
+	recordsVector bool
 }
 
 type device struct {
@@ -64,15 +73,28 @@ type segment struct {
 func (s *segment) isCancelled() bool { return s.connection != nil && s.connection.isClosed }
 
 func newCrowd(t *testing.T, seed uint64, packetRate float64, maxQueueDelay time.Duration) *crowd {
-	c := &crowd{model: newModel(t, seed, 0), packetRate: packetRate, maxQueueDelay: maxQueueDelay}
+	c := &crowd{model: newModel(t, seed, 0), packetRate: packetRate, maxQueueDelay: maxQueueDelay, relayCount: crowdRelayCount}
 	c.handleFrame = func(header wire.Header) {
 		for _, index := range c.random.Perm(len(c.devices)) {
 			for _, connection := range c.devices[index].liveFeeds {
-				connection.sendEvent(LinkEvent{Kind: LinkFrame, Header: header, Frame: c.frame})
+				event := LinkEvent{Kind: LinkFrame, Header: header, Frame: c.frame}
+				if delay := c.fanOutTime * time.Duration(index) / time.Duration(len(c.devices)); delay > 0 {
+					c.schedule(c.now.Add(delay.Truncate(time.Microsecond)), func() { connection.sendEvent(event) })
+				} else {
+					connection.sendEvent(event)
+				}
 			}
 		}
 	}
 	return c
+}
+
+// roundTime rounds up to the microseconds of a vector.
+func (c *crowd) roundTime(at time.Time) time.Time {
+	if c.recordsVector {
+		return at.Add(time.Microsecond).Truncate(time.Microsecond)
+	}
+	return at
 }
 
 // transmit repeats a dropped segment after timeout, which doubles.
@@ -80,10 +102,10 @@ func (c *crowd) transmit(sent *segment, timeout time.Duration) {
 	switch c.idleAt = getLatest(c.idleAt, c.now); {
 	case sent.isCancelled():
 	case c.idleAt.Sub(c.now) > c.maxQueueDelay:
-		c.schedule(c.now.Add(timeout+time.Duration(c.random.Int64N(int64(timeout/8)))), func() { c.transmit(sent, 2*timeout) })
+		c.schedule(c.roundTime(c.now.Add(timeout+time.Duration(c.random.Int64N(int64(timeout/8))))), func() { c.transmit(sent, 2*timeout) })
 	default:
 		sent.isTaken, c.idleAt = true, c.idleAt.Add(time.Duration(float64(sent.packetCount)/c.packetRate/crowdSize*float64(time.Second)))
-		c.schedule(c.idleAt.Add(oneWayDelay), func() {
+		c.schedule(c.roundTime(c.idleAt.Add(oneWayDelay)), func() {
 			for _, deliver := range sent.deliveries {
 				if !sent.isCancelled() {
 					deliver()
@@ -95,10 +117,14 @@ func (c *crowd) transmit(sent *segment, timeout time.Duration) {
 
 // addDevice takes a grant through the queue, and subscribes.
 func (c *crowd) addDevice() {
-	added := &device{crowd: c, core: NewSubscription(Config{Random: c.random.Float64}), connections: map[protocol.RelayID]*crowdConnection{}}
+	config := Config{Random: c.random.Float64, Budget: c.budget}
+	if c.recordsVector {
+		config.Random = func() float64 { return vectorRandom }
+	}
+	added := &device{crowd: c, core: NewSubscription(config), connections: map[protocol.RelayID]*crowdConnection{}}
 	c.devices = append(c.devices, added)
 	route := c.route
-	for _, index := range c.random.Perm(crowdRelayCount) {
+	for _, index := range c.random.Perm(c.relayCount) {
 		route.Relays = append(route.Relays, protocol.RelayID(index+1))
 	}
 	c.transmit(&segment{packetCount: exchangePackets, deliveries: []func(){func() {
@@ -115,7 +141,13 @@ func (c *crowd) publishFor(duration, meanInterval time.Duration) {
 
 func (d *device) step(event Event) {
 	c := d.crowd
-	for _, action := range d.core.Step(c.now, event) {
+	actions := d.core.Step(c.now, event)
+	if c.recordsVector {
+		c.steps = append(c.steps, step{
+			at: c.now, wakeAt: d.core.GetWakeTime(), event: event, actions: slices.Clone(actions), status: d.core.GetStatus(), subscriptionIndex: slices.Index(c.devices, d),
+		})
+	}
+	for _, action := range actions {
 		switch connection := d.connections[action.Relay]; action.Kind {
 		case ActionDial:
 			c.dialCount++
@@ -148,7 +180,9 @@ func (d *device) step(event Event) {
 func (n *crowdConnection) sendSegment(direction **segment, packetCount int, deliver func()) {
 	c := n.device.crowd
 	if sent := *direction; sent != nil && !sent.isTaken {
-		sent.deliveries = append(sent.deliveries, deliver)
+		if sent.deliveries = append(sent.deliveries, deliver); c.hasFullPackets {
+			sent.packetCount += packetCount
+		}
 		return
 	}
 	sent := &segment{packetCount: packetCount, connection: n, deliveries: []func(){func() {
@@ -159,7 +193,7 @@ func (n *crowdConnection) sendSegment(direction **segment, packetCount int, deli
 }
 
 func (n *crowdConnection) continueHandshake(flightIndex int, dial Action) {
-	if flightIndex == 2 {
+	if flightIndex == 2 && !n.device.crowd.recordsVector {
 		n.device.step(Event{Kind: EventLink, Relay: n.relay, Link: LinkEvent{Kind: LinkConnected}})
 	}
 	if flightIndex == len(handshakePackets) {

@@ -36,8 +36,9 @@ type feedState struct {
 	// failedBackupCount counts those of them that had a fault.
 	failedBackupCount int
 	// lateRetryAt is the next comparison of a late primary with a backup.
-	lateRetryAt  time.Time
-	secondBackup secondBackupState
+	lateRetryAt   time.Time
+	secondBackup  secondBackupState
+	backupRequest backupRequest
 }
 
 func (s *Subscription) updatePrimaryHealth(link *Link, isFirstCopy bool) {
@@ -69,7 +70,7 @@ func (s *Subscription) maintainFeeds() {
 	s.rotateFailingBackup()
 	s.redialUnresponsivePrimary()
 	isPrimaryResponsive := s.ensureFeed(s.relays[0], search{})
-	needsBackup := s.needsLiveBackup(isPrimaryResponsive)
+	needsBackup := s.admitLiveBackup(s.needsLiveBackup(isPrimaryResponsive))
 	second, needsSecond := s.maintainSecondBackup(isPrimaryResponsive)
 	if !needsBackup && len(s.listActiveRelays()) == 1 {
 		return
@@ -131,6 +132,9 @@ func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
 		}
 		return primary.isFailing() && s.pollDeadline(feeds.lateRetryAt)
 	default:
+		if s.now.Before(feeds.liveUntil) && !s.relays[0].hasEvidence && s.config.Budget.isEmpty(s.now) {
+			feeds.liveUntil = s.now // Beside a healthy primary a backup only observes.
+		}
 		return feeds.primaryFault != FaultNone || !s.pollDeadline(feeds.liveUntil)
 	}
 }
@@ -169,6 +173,9 @@ func (s *Subscription) redialUnresponsivePrimary() {
 			s.emitAction(Action{Kind: ActionPing, Relay: primary.id})
 		}
 	case link == nil || s.isOverdue(link, link.requestedAt):
+		if link != nil && s.config.Budget.isHeardSince(s.getRelayKey(primary), link.requestedAt) {
+			s.config.Budget.chargeDial(s.now)
+		}
 		s.closeLink(primary)
 		primary.redialAt, s.feeds.hasRedialedPrimary = s.now, true
 		s.feeds.primaryFault = cmp.Or(s.feeds.primaryFault, FaultDisconnected)
@@ -235,7 +242,8 @@ func (s *Subscription) rotateFailingBackup() {
 	delay = max(delay, feeds.stallDelay, s.getCongestedTimeout())
 	// A second late feed only adds load to a path that may be congested.
 	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
-	isRotationDue := len(s.relays) > 2 && (feeds.needsSuccessor || s.pollDeadline(feeds.backupFailingSince.Add(delay)))
+	isRotationDue := len(s.relays) > 2 && (feeds.needsSuccessor ||
+		s.pollDeadline(feeds.backupFailingSince.Add(delay)) && s.admitRotation(backup, feeds.backupFailingSince))
 	if s.isOnlyBacklogFeed(backup) {
 		if feeds.needsSuccessor = isRotationDue; isRotationDue {
 			s.relays = slices.Insert(removeRelay(s.relays, backup), 1, backup) // findLiveBackup must not return the successor.
@@ -269,7 +277,11 @@ func (s *Subscription) cancelSuccessor() {
 }
 
 func (s *Subscription) getRotationDelay(rotationCount int) time.Duration {
-	return getBackoff(firstRotationDelay, rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
+	return getBackoff(firstRotationDelay, rotationCount, s.getMaxRotationDelay())
+}
+
+func (s *Subscription) getMaxRotationDelay() time.Duration {
+	return wire.GetRetentionTime(s.route.EpochLength) / time.Duration(2*len(s.relays))
 }
 
 func (s *Subscription) getLateDelay() time.Duration {

@@ -89,7 +89,7 @@ type Link struct {
 	isCatchingUp bool
 	// tolerantUntil lengthens the timeouts after a silence that ended by itself, as silences do on a busy host.
 	tolerantUntil time.Time
-	// congestedTimeout is Subscription.getCongestedTimeout at the last tick. It lengthens the ConnectTimeout.
+	// congestedTimeout lengthens the ConnectTimeout. Only a Subscription sets it, before each tick.
 	congestedTimeout time.Duration
 }
 

@@ -52,10 +52,11 @@ type scheduledCall struct {
 }
 
 type step struct {
-	at, wakeAt time.Time
-	event      Event
-	actions    []Action
-	status     Status
+	at, wakeAt        time.Time
+	event             Event
+	actions           []Action
+	status            Status
+	subscriptionIndex int
 }
 
 // model runs a Subscription against a publisher and relays in virtual time. Relay 1 is the primary.
@@ -73,6 +74,8 @@ type model struct {
 	// blocked holds the link events that arrive during a pause.
 	blocked  []func()
 	isPaused bool
+	// isBudgetExhausted stands for other subscriptions that take every dial of the budget first.
+	isBudgetExhausted bool
 	// frameTime, when set, is how long each frame occupies a bottleneck that the connections share in turns.
 	frameTime time.Duration
 	waiting   []*modelConnection
@@ -130,6 +133,8 @@ func (m *model) advance(duration time.Duration) {
 }
 
 func (m *model) step(event Event) {
+	for m.isBudgetExhausted && (m.core.config.Budget.spendDial(m.now, len(m.relays)) || m.core.config.Budget.spendDial(m.now, 0)) {
+	}
 	actions := slices.Clone(m.core.Step(m.now, event))
 	wakeAt := m.core.GetWakeTime()
 	if !wakeAt.IsZero() && !wakeAt.After(m.now) || m.core.order.bufferedBytes > maxBufferedBytes {

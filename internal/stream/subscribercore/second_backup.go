@@ -50,7 +50,7 @@ func (s *Subscription) rotateSecondBackup() {
 		return
 	}
 	state.failingSince = GetEarliest(state.failingSince, s.now)
-	if len(s.relays) > 3 && s.pollDeadline(state.failingSince.Add(s.getRotationDelay(state.rotationCount))) {
+	if len(s.relays) > 3 && s.pollDeadline(state.failingSince.Add(s.getRotationDelay(state.rotationCount))) && s.admitRotation(backup, state.failingSince) {
 		state.failingSince = time.Time{}
 		state.rotationCount++
 		s.relays = append(removeRelay(s.relays, backup), backup)

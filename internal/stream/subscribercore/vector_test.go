@@ -50,12 +50,13 @@ func encodeVector(t *testing.T, m *model) []byte {
 	require.NoError(t, encoder.Encode(encodeValue(Config{Mode: m.core.config.Mode, HasLiveBackup: m.core.config.HasLiveBackup})))
 	for _, step := range m.steps {
 		require.NoError(t, encoder.Encode(struct {
-			Now     any    `json:"now"`
-			Event   any    `json:"event"`
-			Actions any    `json:"actions"`
-			WakeAt  any    `json:"wakeAt"`
-			Status  Status `json:"status"`
-		}{encodeValue(step.at), encodeValue(step.event), encodeValue(step.actions), encodeValue(step.wakeAt), step.status}))
+			Now               any    `json:"now"`
+			Event             any    `json:"event"`
+			Actions           any    `json:"actions"`
+			WakeAt            any    `json:"wakeAt"`
+			Status            Status `json:"status"`
+			SubscriptionIndex int    `json:"subscriptionIndex,omitempty"`
+		}{encodeValue(step.at), encodeValue(step.event), encodeValue(step.actions), encodeValue(step.wakeAt), step.status, step.subscriptionIndex}))
 	}
 	return encoded.Bytes()
 }

@@ -5,6 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Event } from "../src/core/event.js";
 import { drawStatedLoss } from "../src/core/loss_policy.js";
+import { RecoveryBudget } from "../src/core/recovery_budget.js";
 import { Core } from "../src/core/state.js";
 import { type CoreStatus, getCoreStatus } from "../src/core/status.js";
 import { stepCore } from "../src/core/subscription.js";
@@ -48,9 +49,11 @@ function encodeValue(value: unknown): unknown {
 
 function replayVector(lines: string[]): void {
   const [{ mode, hasLiveBackup = false }, ...steps] = lines.map(parseLine);
-  const core = new Core({ mode: { start: Start.NEW, after: mode?.start === Start.AFTER ? 0n : undefined, ...mode }, hasLiveBackup, random: () => 0.5 });
+  const config = { mode: { start: Start.NEW, after: mode?.start === Start.AFTER ? 0n : undefined, ...mode }, hasLiveBackup, random: () => 0.5, budget: new RecoveryBudget() };
+  const cores: Core[] = [];
   assert.ok(steps.length > 0);
-  for (const [index, { now, event, ...expected }] of steps.entries()) {
+  for (const [index, { now, event, subscriptionIndex = 0, ...expected }] of steps.entries()) {
+    const core = (cores[subscriptionIndex] ??= new Core(config));
     const actions = stepCore(core, now, decodeEvent(event)).map(encodeValue);
     const wakeAt = core.wakeAt === distantFuture ? 0 : Math.trunc(core.wakeAt);
     const lineNumber = index + 2;

@@ -8,6 +8,7 @@ import { handshakeRoundTrips, minResponseTimeout } from "./link.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import type { LinkedRelay } from "./relays.js";
 import type { Core } from "./state.js";
+import { getRelayKey } from "./suspicion.js";
 
 /** Allows for a handshake whose packets are sent four times. */
 const congestedRoundTrips = 4 * handshakeRoundTrips;
@@ -45,6 +46,7 @@ export function getCongestedTimeout(core: Core): Duration {
 export function measureAnswer(core: Core, relay: LinkedRelay, event: LinkEvent): void {
   const { link } = relay;
   const elapsed = core.now - link.requestedAt;
+  if (event.kind === LinkEventKind.Ack && !link.isOpen && !event.isStalled) core.config.budget.recordHandshake(getRelayKey(core, relay), elapsed);
   if (event.kind === LinkEventKind.Tick) link.congestedTimeout = getCongestedTimeout(core);
   else if (event.kind === LinkEventKind.Ack && !link.isOpen) recordRoundTrip(core, relay, Math.trunc(elapsed / handshakeRoundTrips));
   else if (event.kind === LinkEventKind.Ack && link.isAwaitingResponse) recordRoundTrip(core, relay, elapsed);

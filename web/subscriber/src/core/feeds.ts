@@ -12,6 +12,7 @@ import { repairTimeout } from "./repair.js";
 import { demoteOverdueBackups, isFeedOverdue, Search, startSearch } from "./search.js";
 import { findSecondBackup, maintainSecondBackup, type SecondBackupState } from "./second_backup.js";
 import type { Core } from "./state.js";
+import { admitLiveBackup, admitRotation, type BackupRequest, getRelayKey } from "./suspicion.js";
 
 /** Keeps a primary that alternates between failing and serving from exceeding a backup's frame limit. */
 export const minLiveTime = second;
@@ -41,6 +42,8 @@ export class FeedState {
   lateRetryAt = distantPast;
   /** Undefined unless a second backup is needed. */
   secondBackup: SecondBackupState | undefined;
+  /** Undefined unless a live backup is needed. */
+  backupRequest: BackupRequest | undefined;
 }
 
 export function updatePrimaryHealth(core: Core, link: Link, isFirstCopy: boolean): void {
@@ -66,7 +69,7 @@ export function maintainFeeds(core: Core): void {
   rotateFailingBackup(core);
   redialUnresponsivePrimary(core);
   const isPrimaryResponsive = ensureFeed(core, core.primary);
-  const needsBackup = needsLiveBackup(core, isPrimaryResponsive);
+  const needsBackup = admitLiveBackup(core, needsLiveBackup(core, isPrimaryResponsive));
   const needsSecond = maintainSecondBackup(core, isPrimaryResponsive);
   const secondLive = needsSecond ? findSecondBackup(core) : undefined;
   const live = findLiveBackup(core);
@@ -110,7 +113,11 @@ function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
   if (core.config.hasLiveBackup || !isPrimaryResponsive || (core.start.needsSecondAck && core.config.mode.start === Start.NEW)) return true;
   if (core.order.latest.hasReplacedKey) return true; // The primary may hide the run of the current key.
   const primary = core.primary.link;
-  if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.pollDeadline(core.feeds.liveUntil);
+  if (primary?.fault !== Fault.Late) {
+    // Beside a healthy primary a backup only observes.
+    if (core.now < core.feeds.liveUntil && !core.primary.hasEvidence && core.config.budget.isEmpty(core.now)) core.feeds.liveUntil = core.now;
+    return core.feeds.primaryFault !== Fault.None || !core.pollDeadline(core.feeds.liveUntil);
+  }
   const backup = findLiveBackup(core)?.link;
   if (!backup) return primary.isFailing && core.pollDeadline(core.feeds.lateRetryAt);
   return primary.isFailing || backup.isOnTime || primary.sampledDelay > backup.sampledDelay + lateDelayFactor * core.timing.deadline;
@@ -147,6 +154,7 @@ function redialUnresponsivePrimary(core: Core): void {
     link.startPing(core.now);
     core.emitAction({ kind: ActionKind.Ping, relay: primary.id });
   } else if (!link || isOverdue(core, link, link.requestedAt)) {
+    if (link && core.config.budget.isHeardSince(getRelayKey(core, primary), link.requestedAt)) core.config.budget.chargeDial(core.now);
     closeLink(core, primary);
     primary.redialAt = core.now;
     feeds.hasRedialedPrimary = true;
@@ -193,7 +201,7 @@ function rotateFailingBackup(core: Core): void {
   const delay = Math.max(isLate ? getLateDelay(core) : rotationDelay, feeds.stallDelay, getCongestedTimeout(core));
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
-  const isRotationDue = relays.length > 2 && (feeds.needsSuccessor || core.pollDeadline(feeds.backupFailingSince + delay));
+  const isRotationDue = relays.length > 2 && (feeds.needsSuccessor || (core.pollDeadline(feeds.backupFailingSince + delay) && admitRotation(core, backup, feeds.backupFailingSince)));
   if (isOnlyBacklogFeed(core, backup)) {
     feeds.needsSuccessor = isRotationDue;
     // findLiveBackup must not return the successor.
@@ -225,8 +233,12 @@ function cancelSuccessor(core: Core): void {
   if (successor) demoteBackup(core, successor);
 }
 
-export function getRotationDelay({ timing, relays }: Core, rotationCount: number): Duration {
-  return getBackoff(firstRotationDelay, rotationCount, getRetentionTime(timing.epochLength) / (2 * relays.length));
+export function getRotationDelay(core: Core, rotationCount: number): Duration {
+  return getBackoff(firstRotationDelay, rotationCount, getMaxRotationDelay(core));
+}
+
+export function getMaxRotationDelay({ timing, relays }: Core): Duration {
+  return getRetentionTime(timing.epochLength) / (2 * relays.length);
 }
 
 function getLateDelay({ timing, feeds }: Core): Duration {

@@ -53,7 +53,7 @@ export class Link {
   /** The feed's last frame was older than the deadline, even if the declared rate explains that. */
   hasBacklog = false;
   responseTimeout = minResponseTimeout;
-  /** getCongestedTimeout at the last tick. It lengthens connectTimeout. */
+  /** Lengthens connectTimeout. The subscription sets it before each tick. */
   congestedTimeout: Duration = 0;
   /** The relay's head when the feed started. */
   backlogUntil: Sequence = 0n;
@@ -299,7 +299,7 @@ export class Link {
   }
 
   /** Returns when an unanswered request ends the link. */
-  private getTimeoutTime(): Time {
+  getTimeoutTime(): Time {
     return this.requestedAt + Math.max(this.connectTimeout, this.congestedTimeout);
   }
 

@@ -17,6 +17,7 @@ import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair
 import { mayExceedLinkLimit, Search } from "./search.js";
 import { resetStart } from "./start.js";
 import type { Core } from "./state.js";
+import { admitHedge } from "./suspicion.js";
 
 /** One backup, and one more while that is slow or lacks a batch. More would multiply the load of a subscriber that is itself the cause. */
 export const maxBackupLinks = 2;
@@ -31,6 +32,8 @@ export class RelayState {
   link: Link | undefined;
   dialedAt = distantPast;
   heardAt = distantPast;
+  /** Congestion cannot explain the relay's last fault. */
+  hasEvidence = false;
   /** Counts consecutive links that failed early. */
   failureCount = 0;
   redialAt = distantPast;
@@ -107,6 +110,7 @@ export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new
   if (!relay.link) {
     if (!isRedialDue(core, relay, mode)) return false;
     if (relay !== core.primary && !core.end && !mayExceedLinkLimit(core, relay, mode, pass) && !reserveBackupLink(core, mode)) return false;
+    if (relay !== core.primary && !core.end && mode.start !== Start.REPAIR_ONLY && !admitHedge(core)) return false;
     dialRelay(core, relay, mode);
   }
   relay.neededAt = core.now;

@@ -4,6 +4,7 @@ import { getRotationDelay, holdsBacklog, isOnlyBacklogFeed, minLiveTime, retireB
 import { demoteBackup, type LinkedRelay } from "./relays.js";
 import { hasFailedRepair } from "./search.js";
 import type { Core } from "./state.js";
+import { admitRotation } from "./suspicion.js";
 
 /** Keeps two live feeds for `hasLiveBackup` while the primary supplies none, and for `needsSuccessor`. */
 export interface SecondBackupState {
@@ -48,7 +49,7 @@ function rotateSecondBackup(core: Core, state: SecondBackupState): void {
     return;
   }
   state.failingSince ??= core.now;
-  if (core.relays.length > 3 && core.pollDeadline(state.failingSince + getRotationDelay(core, state.rotationCount))) {
+  if (core.relays.length > 3 && core.pollDeadline(state.failingSince + getRotationDelay(core, state.rotationCount)) && admitRotation(core, backup, state.failingSince)) {
     state.failingSince = undefined;
     state.rotationCount++;
     demoteBackup(core, backup);

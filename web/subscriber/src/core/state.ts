@@ -7,6 +7,7 @@ import type { Timing } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { LossState } from "./loss.js";
 import { OrderState } from "./order.js";
+import type { RecoveryBudget } from "./recovery_budget.js";
 import type { LinkedRelay, RelayState } from "./relays.js";
 import { ReportedGap } from "./reported_gap.js";
 import { StartState } from "./start.js";
@@ -17,6 +18,8 @@ export interface CoreConfig {
   hasLiveBackup: boolean;
   /** Returns uniform numbers in [0, 1). */
   random: () => number;
+  /** Is shared by a client's subscriptions. */
+  budget: RecoveryBudget;
   /** A dial is one TCP attempt, whose intervals double. A browser cannot overlap several. */
   hasSingleDialAttempt?: boolean;
 }
@@ -52,6 +55,7 @@ export class Core {
   actions: Action[] = [];
 
   constructor(readonly config: CoreConfig) {
+    config.budget.subscriptionCount++;
     this.loss = new LossState(this, 0);
   }
 

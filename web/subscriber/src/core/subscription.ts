@@ -21,6 +21,7 @@ import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.j
 import { closeExcessBackups } from "./search.js";
 import { considerRecordedEnd, considerStart, getMaxSequence, maintainStart } from "./start.js";
 import { Core } from "./state.js";
+import { deferTimeout, recordActivity } from "./suspicion.js";
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
 export function stepCore(core: Core, now: Time, event: Event): Action[] {
@@ -93,6 +94,7 @@ function reconcileLinks(core: Core): void {
 function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkEvent): void {
   if (!relay?.hasLink()) return;
   measureAnswer(core, relay, event);
+  if (event.kind === LinkEventKind.Tick) deferTimeout(core, relay);
   const { fault, shouldPing } = relay.link.step(core.now, event);
   if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
   if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });
@@ -103,6 +105,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
+  recordActivity(core, relay, event, fault, isFirstCopy);
   recordRepairProgress(core, relay, event, isFirstCopy);
   promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
@@ -135,6 +138,7 @@ function leaveStream(core: Core): void {
   closeLinks(core);
   const { head, now, isPaused, counters, actions, start } = core;
   const until = getMaxSequence(core);
+  core.config.budget.subscriptionCount--; // The constructor counts it again.
   Object.assign(core, new Core(core.config), { now, isPaused, counters, actions });
   core.start.isFixed = start.isFixed;
   core.order.head = core.order.knownHead = head;
@@ -145,6 +149,7 @@ function endSubscription(core: Core): void {
   closeLinks(core);
   emitClaim(core);
   core.emitAction({ kind: ActionKind.End });
+  core.config.budget.subscriptionCount--;
   core.hasEnded = true;
   core.wakeAt = distantFuture;
   core.order.buffer = [];

@@ -5,6 +5,7 @@ import { Fault } from "../core/fault.js";
 import { type LinkEvent, LinkEventKind, type Mode } from "../core/link_event.js";
 import { getService } from "../core/loss.js";
 import type { Service } from "../core/loss_policy.js";
+import { RecoveryBudget } from "../core/recovery_budget.js";
 import { Core } from "../core/state.js";
 import { getCoreStatus } from "../core/status.js";
 import { stepCore } from "../core/subscription.js";
@@ -27,6 +28,9 @@ import { Receipts, type Statement } from "./receipts.js";
 import { CloseError, RelayLink } from "./relay_link.js";
 import { reserveSockets } from "./socket_budget.js";
 import { StatusWatcher } from "./status_watcher.js";
+
+/** Is shared by all subscriptions of a page or process, as its link is. */
+const budget = new RecoveryBudget();
 
 /** Passes the events of sockets, timers and the issuer to the core, and executes its actions. */
 export class Driver {
@@ -65,7 +69,7 @@ export class Driver {
     private readonly settings: Settings,
     private readonly key: SubscriberKey,
   ) {
-    this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random, hasSingleDialAttempt: true });
+    this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random, budget, hasSingleDialAttempt: true });
     this.issuer = new IssuerSession(settings, key);
     this.keeper = new GrantKeeper(this.issuer, settings.mode.start !== Start.NEW, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),

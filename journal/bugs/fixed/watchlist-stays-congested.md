@@ -1,10 +1,8 @@
 # A cut of 3 s leaves a watchlist's link congested for good
 
-Status: open
+Status: fixed
 
-Known issue (Congestion): A cut of 3 s can leave a watchlist's link congested for good.
-
-**Found by.** A tester of the limits, at 77964582. The IDs are those of the [lists for testers](../testing/README.md).
+**Found by.** A tester of the limits, at 77964582. The IDs are those of the [lists for testers](../../testing/README.md).
 
 - **Severity:** high: streams fall ever further behind, after an ordinary fault.
 - **Promise:** D33, D37, B21.
@@ -14,8 +12,9 @@ Known issue (Congestion): A cut of 3 s can leave a watchlist's link congested fo
 - **Cause:** queueing makes primaries silent, so each subscription dials backups that replay its backlog, and closes links after 5 s with data in flight (subscribercore/link_timers.go:49, feeds.go:121). The only brake on such dials measures the wait for a processor, not the link (subscriber/event_gate.go:51).
 - **Runs:** 3 of 3.
 - **Control:** a second watchlist on an equal, uncut link has 10 dials and 0.2 s. With `RELAY_COUNT=1`, without backups, the cut one recovers in 20 s.
-- **Proposed, untested:** limit a client's backup dials while most of its relays are slow at once.
 
-**Tried.** Nothing yet.
+**Fix.** A client's subscriptions share a [recovery budget](../../recovery-budget.md), in Go and JavaScript.
 
-**Test.** `limits/watchlist-stays-congested` in test/reproductions, an expected failure.
+**Cost.** While that is empty, a relay that answers pings and sends nothing else is left later.
+
+**Test.** `TestWatchlistRecoversFromACut` in internal/stream/subscribercore, and `limits/watchlist-stays-congested` in test/reproductions.
