@@ -133,6 +133,12 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 	if err := s.client.dials.acquireSlot(ctx, handshake, target, setQueued); err != nil {
 		return err
 	}
+	if !target.isPrimary {
+		if err := checkSpareDescriptors(); err != nil {
+			setQueued(true) // The relay has not failed, so this must not count toward a gap.
+			return err
+		}
+	}
 	setQueued(false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
