@@ -28,6 +28,7 @@ is the design on paper that preceded the code.
 | | [inherited-values](inherited-values.md) | Last values come from the highest batch of earlier runs |
 | | [positions-and-listings](positions-and-listings.md) | A cursor passes only what was returned, and a listing waits for nothing |
 | | [gateway-faults](gateway-faults.md) | The gateway acknowledges only what is confirmed, and is ready only while it progresses |
+| | [jetstream-filter](jetstream-filter.md) | Requests to the embedded JetStream pass the gateway, which checks their reply subjects |
 | | [overload](overload.md) | Publishers lengthen batches, and subscribers defer dials, from measured delay |
 | | [tickets-and-slots](tickets-and-slots.md) | Random slots, long-lived tickets, and a subscriber without a goroutine |
 | | [relay-fan-out](relay-fan-out.md) | One epoll loop with `crypto/tls` over memory |

@@ -35,7 +35,7 @@ The gateway evicts at the documented 32 MiB instead, and doubles the server's ow
 
 - **[Slow GETs still take about 1 GB](bugs/slow-gets-take-a-gigabyte.md)** in `BenchmarkSlowHTTPClients` (977 MiB, from 260 idle). A heap profile at the peak has 277 MB of queued frames, 208 MB in growing `bytes.Buffer`s, presumably
   those of TLS, and 82 MB in other growing slices, over 4,096 subscriptions. All fill within one batch of the client's stall, so an earlier disconnection would shorten the peak and not lower it. Only subscriptions that GETs share would.
-- A client can still name an output subject as the [reply subject of a JetStream request](bugs/jetstream-reply-forges-output.md).
+- A client can still name an output subject as the [reply subject of a source's input](bugs/source-acknowledgement-reaches-output.md).
 - A durable source's gateway still exits when a stream is taken over or can no longer confirm. Its consumer could not advance, and a restart resumes without a loss.
 
 ## Cost

@@ -345,6 +345,7 @@ func testForgery(t *testing.T, n *network) {
 	for _, subject := range []string{
 		"$JS.API.STREAM.CREATE.copy", "$JS.API.STREAM.UPDATE.FEED", "$JS.API.STREAM.RESTORE.copy", "$JS.API.STREAM.DELETE.streamjury",
 		"$JS.API.STREAM.MSG.DELETE.streamjury", "$JS.API.CONSUMER.CREATE.$MQTT_msgs.copy", "$MQTT.msgs.streamjury.out.forged._", "$SYS.REQ.USER.INFO",
+		"$GATEWAY.filtered.API.INFO", "$GATEWAY.unfiltered.API.STREAM.DELETE.streamjury",
 	} {
 		require.NoError(t, connection.Publish(subject, nil))
 		waitUntil(t, subject+" is refused", func() bool { return len(denials) > 0 })
@@ -360,14 +361,35 @@ func testForgery(t *testing.T, n *network) {
 	followReplay(t, client, "forged", &replay)
 	waitUntil(t, "a client can read the replay", func() bool { return len(replay.listEvents()) > 0 })
 
-	forged, err := connection.SubscribeSync("streamjury.out.forged._.reply")
+	const forgedSubject = "streamjury.out.forged._.reply"
+	forged, err := connection.SubscribeSync(forgedSubject)
 	require.NoError(t, err)
-	require.NoError(t, connection.PublishRequest("$JS.API.INFO", forged.Subject, nil))
+	consumer, err := client.CreateConsumer(ctx, "streamjury", jetstream.ConsumerConfig{Name: "copy"})
+	require.NoError(t, err)
+	for _, reply := range []string{forgedSubject, "$GATEWAY.unfiltered.API.STREAM.PURGE.streamjury"} {
+		for _, subject := range []string{"$JS.API.INFO", "$JS.API.CONSUMER.MSG.NEXT.streamjury.copy", "$GATEWAY.unfiltered.API.INFO"} {
+			require.NoError(t, connection.PublishRequest(subject, reply, nil))
+		}
+	}
+	require.NoError(t, connection.PublishRequest("$JS.API.CONSUMER.CREATE.FEED.push", nats.NewInbox(), []byte(
+		`{"stream_name": "FEED", "config": {"name": "push", "ack_policy": "explicit", "filter_subject": "other", "deliver_subject": "`+forgedSubject+`"}}`)))
+	stored, err := consumer.Next(jetstream.FetchContext(ctx)) // It follows the refused requests.
+	require.NoError(t, err)
+	require.Equal(t, "signed", string(stored.Data()))
+	require.NoError(t, connection.PublishRequest(stored.Reply(), forgedSubject, nil))
+	require.NoError(t, stored.DoubleAck(ctx))
+	_, err = client.Consumer(ctx, "FEED", "push")
+	require.ErrorIs(t, err, jetstream.ErrConsumerNotFound)
+	pendingCount, _, err := forged.Pending()
+	require.NoError(t, err)
+	require.Zero(t, pendingCount)
+
+	require.NoError(t, connection.PublishRequest("streamjury.in.forged", forgedSubject, nil))
 	var violation error
 	if message, err := forged.NextMsg(waitTimeout); err == nil {
 		violation = fmt.Errorf("unsigned message on %s: %s", message.Subject, message.Data)
 	}
-	expectedfailure.Require(t, "jetstream-reply-forges-output", violation, "account_info_response")
+	expectedfailure.Require(t, "source-acknowledgement-reaches-output", violation, `"stream":"FEED"`)
 }
 
 func TestReadinessWithoutRelays(t *testing.T) {

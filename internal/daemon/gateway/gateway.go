@@ -124,6 +124,13 @@ func (g *gateway) serveClients(ctx context.Context) (err error) {
 		}
 		defer stopServer()
 	}
+	if g.filtersJetStream() {
+		filter, err := g.startJetStreamFilter(options)
+		if err != nil {
+			return err
+		}
+		defer filter.Close()
+	}
 	connection, err := g.connectNATS(options...)
 	if err != nil {
 		return err

@@ -104,7 +104,7 @@ func (r *sourceReader) readMessages(ctx context.Context, handle func(*nats.Msg, 
 		return err
 	}
 	defer subscription.Unsubscribe() //nolint:errcheck // It fails only on a closed connection.
-	subject := fmt.Sprintf(server.JSApiRequestNextT, r.NATS.SourceStream, r.NATS.getJetStreamName())
+	subject := r.bypassFilter(fmt.Sprintf(server.JSApiRequestNextT, r.NATS.SourceStream, r.NATS.getJetStreamName()))
 	request, _ := json.Marshal(server.JSApiConsumerGetNextRequest{Batch: pullBatchSize, Expires: pullExpiry}) // It has only numbers.
 	for {
 		if err := r.connection.PublishRequest(subject, subscription.Subject, request); err != nil {
@@ -129,7 +129,9 @@ func (r *sourceReader) readBatch(ctx context.Context, replies <-chan *nats.Msg, 
 				return fmt.Errorf("the pull request has status %s: %s", status, message.Header.Get("Description"))
 			} else if err := r.recordDelivery(message); err != nil {
 				return err
-			} else if err := handle(message, r.position); err != nil {
+			}
+			message.Reply = r.bypassFilter(message.Reply)
+			if err := handle(message, r.position); err != nil {
 				return err
 			}
 			timeout.Reset(pullTimeout)

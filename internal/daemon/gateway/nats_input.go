@@ -136,9 +136,13 @@ func (n *natsInput) isRetained(subject string, header nats.Header) bool {
 	return strings.EqualFold(header.Get(retainHeader), "true") || n.sender.isRetainedSubject(subject)
 }
 
-// mayReply refuses a reply subject that would let the sender publish to the output, feed the input, or use the gateway's
-// permissions for the server's own subjects.
 func (g *gateway) mayReply(request *nats.Msg) bool {
-	return request.Reply != "" && !strings.HasPrefix(request.Reply, g.NATS.Prefix+".") && !strings.HasPrefix(request.Reply, "$MQTT.") &&
-		!slices.ContainsFunc(g.NATS.Routes, func(route Route) bool { return server.SubjectMatchesFilter(request.Reply, route.filter) })
+	return request.Reply != "" && !g.isReservedSubject(request.Reply)
+}
+
+// isReservedSubject reports whether an answer to subject would let a client publish to the output, feed the input, or use the gateway's
+// permissions for the server's own subjects.
+func (g *gateway) isReservedSubject(subject string) bool {
+	return strings.HasPrefix(subject, g.NATS.Prefix+".") || strings.HasPrefix(subject, "$MQTT.") || strings.HasPrefix(subject, filterPrefix) ||
+		subject != "" && slices.ContainsFunc(g.NATS.Routes, func(route Route) bool { return server.SubjectMatchesFilter(subject, route.filter) })
 }

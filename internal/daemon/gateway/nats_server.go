@@ -93,14 +93,12 @@ func (g *gateway) listDeniedFilters() []string {
 	if !g.protectsOutput() {
 		return filters
 	}
-	if filters = append(filters, "$MQTT.>", "$SYS.>"); g.NATS.ReplayRetention == 0 && g.NATS.SourceStream == "" {
-		return append(filters, "$JS.>")
-	}
+	filters = append(filters, "$MQTT.>", "$SYS.>", jetStreamPrefix+">")
 	for _, call := range []string{"CREATE", "UPDATE", "RESTORE", "SNAPSHOT", "DELETE", "PURGE", "MSG.DELETE"} {
-		filters = append(filters, "$JS.API.STREAM."+call+".>")
+		filters = append(filters, unfilteredPrefix+"API.STREAM."+call+".>")
 	}
 	for _, name := range []string{"$MQTT_msgs", "$MQTT_rmsgs", "$MQTT_sess", "$MQTT_qos2in", "$MQTT_out"} {
-		for _, prefix := range []string{"$JS.API.*.*.", "$JS.API.*.*.*."} {
+		for _, prefix := range []string{unfilteredPrefix + "API.*.*.", unfilteredPrefix + "API.*.*.*."} {
 			filters = append(filters, prefix+name, prefix+name+".>")
 		}
 	}
@@ -164,6 +162,11 @@ func (g *gateway) startServer(ctx context.Context) (options []nats.Option, stop 
 	embedded, err := server.NewServer(serverOptions)
 	if err != nil {
 		return nil, nil, fmt.Errorf("NATS server: %w", err)
+	}
+	if g.filtersJetStream() {
+		if err := mapJetStreamSubjects(embedded.GlobalAccount()); err != nil {
+			return nil, nil, fmt.Errorf("NATS server: %w", err)
+		}
 	}
 	embedded.SetLogger(serverLogger{g.Logger.With("component", "nats-server"), g.stop}, false, false)
 	stop = func() { embedded.Shutdown(); embedded.WaitForShutdown() }

@@ -10,7 +10,7 @@ Found by a tester of the gateway. A JetStream stream with `republish` delivered 
 Without a replay or a source they have no JetStream at all. A gateway that also has a source creates it if it is missing.
 
 **What remains.** nats-server checks no permission for a reply subject or a consumer's delivery subject. With a replay or a source, a client can
-therefore [have an answer of the JetStream API, or a message of those two streams, sent to an output subject](../jetstream-reply-forges-output.md).
+therefore [have an answer of the JetStream API, or a message of those two streams, sent to an output subject](jetstream-reply-forges-output.md).
 
 **Cost.** A program that created JetStream streams on a subscribing gateway's embedded server needs a server of its own.
 

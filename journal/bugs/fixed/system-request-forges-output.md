@@ -6,7 +6,7 @@ Found by a tester of the gateway's fixes. Under default settings, a request to `
 
 **Cause.** nats-server checks no permission for a reply subject, and the [earlier fix](client-forges-output.md) had denied only JetStream and MQTT.
 
-**Fix.** The clients of a subscribing gateway cannot publish to `$SYS.>`. [JetStream's answers remain](../jetstream-reply-forges-output.md).
+**Fix.** The clients of a subscribing gateway cannot publish to `$SYS.>`. [JetStream's answers remain](jetstream-reply-forges-output.md).
 
 **Cost.** Such a client cannot list the server's connections, or query its own permissions.
 
