@@ -155,7 +155,7 @@ type Publisher struct {
 	links         map[linkKey]*link
 	// scopes holds the stream that each ID first named, and keeps it after the stream is removed.
 	scopes map[StreamID]protocol.StreamScope
-	// sponsorID is that of the first route, or 0.
+	// sponsorID is that of the state directory or of the first route, or 0.
 	sponsorID uint32
 	// requestTimes holds when each stream was first asked for. A stream that returns must not yield to its own earlier run.
 	requestTimes map[StreamID]time.Time
@@ -213,6 +213,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 			Now: config.Now, Logger: config.Logger,
 		}),
 	}
+	p.loadSponsor()
 	p.wildcards = slices.DeleteFunc(slices.Clone(config.StreamNames), func(name string) bool { return !protocol.IsWildcard(name) })
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.endStreams)

@@ -135,9 +135,9 @@ func (p *Publisher) updateStreamsLocked(changed []*apiv1.StreamRoute, removed []
 	for _, route := range changed {
 		id := StreamID(route.GetStreamId())
 		scope := protocol.NewStreamScope(p.config.Ledger.NetworkID(), protocol.SponsorID(route.GetSponsorId()), id, route.GetName())
-		if p.sponsorID = cmp.Or(p.sponsorID, route.GetSponsorId()); route.GetSponsorId() != p.sponsorID {
-			// The ledger forgets old publisher keys, so any sponsor can register this one for a stream of the same name.
-			p.config.Logger.Error("another sponsor has registered this publisher's key; its stream is not published", "sponsor_id", route.GetSponsorId(), "stream", route.GetName())
+		if !p.bindSponsorLocked(route.GetSponsorId()) {
+			p.config.Logger.Error("another sponsor has registered this publisher's key; its stream is not published",
+				"sponsor_id", route.GetSponsorId(), "expected_sponsor_id", p.sponsorID, "sponsor_file", p.state.sponsorPath, "stream", route.GetName())
 			p.removeStreamLocked(id)
 		} else if first, isKnown := p.scopes[id]; isKnown && first != scope {
 			// The caller may still publish the first stream's messages under this ID.

@@ -3,6 +3,8 @@ package publisher_test
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,6 +93,23 @@ func TestStreamOfAnotherSponsorWithTheSameKeyIsNotPublished(t *testing.T) {
 	opened.RemoveStream(n.stream)
 	opened.ApplyRoute(foreign)
 	require.NotContains(t, opened.ListStreams(), publisher.StreamID(foreign.StreamId))
+}
+
+func TestRestartedPublisherKeepsItsSponsor(t *testing.T) {
+	n := startNetwork(t)
+	n.config.StreamNames, n.config.StateDirectory = nil, t.TempDir()
+	first := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(first, "a"))
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
+	n.ledger.WaitUntil("the publisher has no route", func() bool { return !first.HasRoute(n.stream) })
+	require.NoError(t, first.Close())
+	require.NoError(t, os.RemoveAll(filepath.Join(n.config.StateDirectory, "routes")))
+
+	restarted := n.openPublisher()
+	foreign := n.route.CloneVT()
+	foreign.StreamId, foreign.SponsorId = foreign.StreamId+1, foreign.SponsorId+1
+	restarted.ApplyRoute(foreign)
+	require.NotContains(t, restarted.ListStreams(), publisher.StreamID(foreign.StreamId))
 }
 
 func TestWildcardIsNoNameOfAKeyWithoutStreams(t *testing.T) {

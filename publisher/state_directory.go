@@ -19,7 +19,7 @@ type stateDirectory struct {
 	// lockID is Run.lock_id. Without a lock it is random, and so relates only the runs of this Publisher.
 	lockID uint64
 	// Each path is empty when its file is not in use.
-	routeCachePath, servicePath string
+	routeCachePath, servicePath, sponsorPath string
 	// service includes what earlier processes saw of a ledger outage, until storedUntilMs. Only reportService uses these fields.
 	service         serviceLog
 	storedUntilMs   int64
@@ -41,6 +41,7 @@ func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, erro
 		return nil, fmt.Errorf("another publisher uses state directory %s", path)
 	}
 	d.lock, d.lockID, d.routeCachePath = lock, cmp.Or(computeLockID(lock), d.lockID), filepath.Join(path, "routes")
+	d.sponsorPath = filepath.Join(path, sponsorFileName)
 	if service, err := readServiceFile(filepath.Join(path, serviceFileName)); err != nil {
 		logger.Warn("continuing without the service file; delete it to have it written again", "error", err)
 	} else {

@@ -26,6 +26,14 @@ func TestVersion1ServiceFileOpens(t *testing.T) {
 	require.Equal(t, serviceLog{{3, 1}: {1_800_000_000_000, 1_800_000_060_000}, {3, 7}: {1_800_000_000_000, 1_800_000_060_000}}, records)
 }
 
+func TestVersion1SponsorFileOpens(t *testing.T) {
+	for identifiers, expectedID := range map[[2]string]uint32{{"01", "02"}: 3, {"01", "ff"}: 0, {"ff", "02"}: 0} {
+		sponsorID, err := readSponsorID("testdata/sponsor-v1.json", identifiers[0], identifiers[1])
+		require.NoError(t, err)
+		require.Equal(t, expectedID, sponsorID)
+	}
+}
+
 func TestStateDirectoryAdmitsOnePublisherAtATime(t *testing.T) {
 	path := t.TempDir()
 	first, err := openStateDirectory(path, slog.Default())
