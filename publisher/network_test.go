@@ -120,6 +120,16 @@ func (n *testNetwork) openFeed() *testFeed {
 	return &testFeed{testNetwork: n, connection: connection, head: protocol.Sequence(ack.GetHead())}
 }
 
+// waitForRun returns once the relay has the run's first heartbeat. A run starts with a majority, and a relay that attaches later gets the latest batch first.
+func (f *testFeed) waitForRun() {
+	for {
+		frame, err := f.connection.ReadFrame()
+		if require.NoError(f.t, err); frame.Type() == wire.TypeHeartbeat {
+			return
+		}
+	}
+}
+
 func (f *testFeed) readBatch() (wire.Frame, wire.Header) {
 	for {
 		frame, err := f.connection.ReadFrame()

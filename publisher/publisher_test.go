@@ -99,6 +99,7 @@ func TestBurstSurvivesHalfOpenConnections(t *testing.T) {
 	n, dialer := startNetwork(t), new(halfOpenDialer)
 	n.config.Dial = dialer.dial
 	feed, sender, payloads := n.openFeed(), n.openPublisher(), newPayloads(40_000, 1000)
+	feed.waitForRun()
 	require.NoError(t, n.publishConfirmed(sender, payloads[:100]...))
 	dialer.resetCount.Add(1)
 	var publishing errgroup.Group
@@ -389,6 +390,7 @@ func TestHeldBatchesArriveInOrderWithAndWithoutFlush(t *testing.T) {
 	n := startNetwork(t)
 	n.config.LatencyBudget = 100 * time.Millisecond
 	feed, sender, payloads := n.openFeed(), n.openPublisher(), newPayloads(200, 8)
+	feed.waitForRun()
 	for index, payload := range payloads {
 		_, err := sender.Publish(n.ctx, n.stream, []byte(payload))
 		require.NoError(t, err)
