@@ -153,6 +153,9 @@ func (r *modelRelay) execute(action Action) {
 	switch action.Kind {
 	case ActionDial:
 		r.connection = &modelConnection{lastRequest: m.now.Add(5*oneWayDelay + r.handshakeDelay), isDead: r.isFrozen}
+		if m.reportsQueue {
+			r.sendEvent(r.connection, LinkEvent{Kind: LinkDequeued}, 0)
+		}
 	case ActionClose:
 		r.connection.queue = r.connection.queue[:min(len(r.connection.queue), framesInFlight)]
 		r.connection = nil

@@ -24,7 +24,7 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
-	// queueProgressAt is when a queue of handshakes last advanced toward one of the dials.
+	// queueProgressAt is when a queue of handshakes last advanced toward the first dial of a relay.
 	queueProgressAt time.Time
 	// hedgeAt is the time before which no dial is overdue.
 	hedgeAt time.Time
@@ -37,7 +37,9 @@ type startState struct {
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	switch link := relay.link; {
 	case event.Kind == LinkQueued, event.Kind == LinkDequeued:
-		s.start.queueProgressAt = s.now
+		if relay.failureCount == 0 && !relay.hasProof && !relay.hasNoProof { // Redials never end.
+			s.start.queueProgressAt = s.now
+		}
 	case s.config.Mode.Start == StartAfter:
 		s.considerResumption(event)
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:

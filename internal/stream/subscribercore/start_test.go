@@ -228,6 +228,15 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, m.listActions(ActionStart), 1)
 			m.requireNoGap()
 		},
+		"redials_do_not_prolong_the_start": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(true)
+			m.setBehaviors(m.relays[1:], behavior{isDown: true})
+			m.reportsQueue = true
+			m.subscribe(Config{})
+			m.advance(secondAckTimeout + time.Second)
+			require.Len(t, m.listActions(ActionStart), 1)
+		},
 		"latest_of_a_minority_begins_with_a_gap": func(t *testing.T, m *model) {
 			m.publishBatches(1, time.Second)
 			m.stopPublisher(false)

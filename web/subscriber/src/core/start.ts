@@ -23,7 +23,7 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
-  /** When a queue of handshakes last advanced toward one of the dials. */
+  /** When a queue of handshakes last advanced toward the first dial of a relay. */
   queueProgressAt = distantPast;
   /** The time before which no dial is overdue. */
   hedgeAt: Time | undefined;
@@ -41,7 +41,7 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
   const { mode } = core.config;
   const { link } = relay;
   if (event.kind === LinkEventKind.Queued || event.kind === LinkEventKind.Dequeued) {
-    core.start.queueProgressAt = core.now;
+    if (relay.failureCount === 0 && !relay.hasProof && !relay.hasNoProof) core.start.queueProgressAt = core.now; // Redials never end.
   } else if (mode.start === Start.AFTER) {
     considerResumption(core, mode.after, mode.sinceMicros ?? 0, event);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {

@@ -11,7 +11,7 @@ import { getCoreStatus } from "../core/status.js";
 import { stepCore } from "../core/subscription.js";
 import { CloseCode, Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
-import { distantPast, millisecond } from "../time.js";
+import { distantPast, millisecond, type Time } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
 import type { Frame } from "../wire/frame.js";
 import type { SubscriberKey } from "../wire/identity.js";
@@ -58,7 +58,7 @@ export class Driver {
   private readonly lifetime = new AbortController();
   private readonly counters = { messageCount: 0, byteCount: 0, dialCount: 0, grantCount: 0 };
   private releaseSockets: (() => void) | undefined;
-  /** When the queue of handshakes last advanced toward the first dial, or toward one that asks for a further head proof. */
+  /** When the queue of handshakes last advanced toward the first dial. */
   private startProgressAt = distantPast;
   private linkError: Error | undefined;
   /** What the iteration throws after the last message. */
@@ -101,7 +101,7 @@ export class Driver {
     this.observeState();
     const context = `subscription to ${JSON.stringify(streamName)} did not open within ${openTimeout / millisecond} ms`;
     try {
-      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`), () => this.startProgressAt);
+      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`), () => this.getStartProgressTime());
     } catch (error) {
       void this.close();
       throw error;
@@ -299,9 +299,14 @@ export class Driver {
     this.counters.dialCount++;
   }
 
+  /** Includes the dials that ask for a further head proof. */
+  private getStartProgressTime(): Time {
+    return Math.max(this.startProgressAt, this.core.start.needsSecondAck ? this.core.start.queueProgressAt : distantPast);
+  }
+
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
-    if (event.kind > LinkEventKind.Closed && (this.counters.dialCount === 1 || this.core.start.needsSecondAck)) this.startProgressAt = getTime();
+    if (event.kind > LinkEventKind.Closed && this.counters.dialCount === 1) this.startProgressAt = getTime();
     const hasCurrentKey = !this.linksWithReplacedKey.has(source);
     if ("header" in event && hasCurrentKey && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
