@@ -12,15 +12,19 @@ import (
 const reservedDescriptorCount = 32
 
 // checkSpareDescriptors fails when a backup's socket would take a reserved descriptor. A new descriptor has the lowest free number,
-// so all below it are in use. Any other failure is left to the dial.
+// so all below it are in use.
 func checkSpareDescriptors() error {
 	var limit syscall.Rlimit
-	probe, err := os.Open(os.DevNull)
-	if err != nil {
-		return nil //nolint:nilerr // The dial reports its own error.
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	defer probe.Close()
-	if usedCount := uint64(probe.Fd()); syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && usedCount+reservedDescriptorCount >= uint64(limit.Cur) { //nolint:unconvert // Cur is signed on FreeBSD.
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return fmt.Errorf("no descriptor for a backup: %w", err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	if usedCount := uint64(reader.Fd()); usedCount+reservedDescriptorCount >= uint64(limit.Cur) { //nolint:unconvert // Cur is signed on FreeBSD.
 		return fmt.Errorf("no descriptor for a backup: %d are in use, and RLIMIT_NOFILE is %d: %w", usedCount, limit.Cur, syscall.EMFILE)
 	}
 	return nil
