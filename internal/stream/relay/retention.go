@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// minHistoryBytes holds the batches of one read until they are written, however they fall into segments.
+	// minHistoryBytes holds the batches of one read until they are written, however they fall into segments. A stream has it
+	// whatever the others take, unless its equal share of Limits.TotalHistoryBytes is smaller. It always has its last batch.
 	minHistoryBytes = 4 * relaycore.MaxChunkBytes
 	// A stream's history for repairs is Limits.StreamHistoryBytes and 1/repairShareDivisor of the free memory, and at most
 	// twice that share, which leaves any stream several times as much for a burst.
@@ -31,14 +32,15 @@ type detachedCursor struct {
 	expiry time.Time
 }
 
-// getHistoryLimits returns what one stream may retain now for repairs, of recent batches, and for feeds that are behind.
+// getHistoryLimitsLocked returns what the stream may retain now for repairs, of recent batches, and for feeds that are behind.
 // All shrink with the free memory, so streams that compete for it end with equal shares and never take all of it.
-func (s *Server) getHistoryLimits() (repairBytes, recentBytes, unreadBytes int) {
-	limits := &s.config.Limits
+func (st *stream) getHistoryLimitsLocked() (repairBytes, recentBytes, unreadBytes int) {
+	s, limits := st.server, &st.server.config.Limits
 	freeBytes := limits.TotalHistoryBytes - int(s.committedBytes.Load())
 	shareBytes := freeBytes / repairShareDivisor
-	repairBytes = max(min(limits.StreamHistoryBytes, shareBytes)+shareBytes, minHistoryBytes)
-	recentBytes = max(freeBytes, minHistoryBytes)
+	minBytes := max(min(minHistoryBytes, limits.TotalHistoryBytes/max(int(s.streamCount.Load()), 1)), st.log.GetLastSegmentBytes())
+	repairBytes = max(min(limits.StreamHistoryBytes, shareBytes)+shareBytes, minBytes)
+	recentBytes = max(freeBytes, minBytes)
 	return repairBytes, recentBytes, max(recentBytes, limits.TotalHistoryBytes/unreadShareDivisor-int(s.unreadBytes.Load()))
 }
 
@@ -63,7 +65,7 @@ func (st *stream) recordBacklog(now time.Time) {
 func (st *stream) getLagLimits() (startBytes, stopBytes int64) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	repairBytes, _, unreadBytes := st.server.getHistoryLimits()
+	repairBytes, _, unreadBytes := st.getHistoryLimitsLocked()
 	maxBytes, minBytes := (st.log.GetByteCount()-st.reclaimableBytes+unreadBytes)/4, backpressureFactor*repairBytes
 	startBytes = int64(min(max(maxBytes-repairBytes, minBytes), maxBytes))
 	return startBytes, max(startBytes-int64(repairBytes), startBytes/2)
@@ -133,7 +135,7 @@ func (st *stream) trimLogLocked(now time.Time) {
 		OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(config.EpochLength)),
 	}
 	if !st.isRemoved.Load() {
-		retention.MaxBytes, retention.MaxRecentBytes, retention.MaxUnreadBytes = st.server.getHistoryLimits()
+		retention.MaxBytes, retention.MaxRecentBytes, retention.MaxUnreadBytes = st.getHistoryLimitsLocked()
 		if st.backlogSeenAt >= retention.OldestReceiveTime {
 			retention.MaxReclaimableBytes = min(st.server.getReclaimableLimit(), retention.MaxUnreadBytes)
 		}

@@ -25,21 +25,38 @@ func (p *publisherClient) publishAndTrim() []wire.Frame {
 	return batches
 }
 
-// fillHistory adds streams whose guaranteed history alone exceeds totalBytes.
-func (f *fixture) fillHistory(publisher *publisherClient, totalBytes int) {
-	routes := []*apiv1.StreamRoute{f.route}
-	for index := range totalBytes/(192<<10) + 1 {
+// publishToAddedStreams publishes batchCount of the largest batches to each of streamCount further streams, and returns their routes.
+func (f *fixture) publishToAddedStreams(publisher *publisherClient, streamCount, batchCount int) (added []*apiv1.StreamRoute) {
+	for index := range streamCount {
 		route := f.route.CloneVT()
 		route.StreamId += uint32(index + 1)
-		routes = append(routes, route)
+		added = append(added, route)
 	}
-	f.servers[0].SetRoutes(routes)
-	for _, route := range routes[1:] {
+	f.servers[0].SetRoutes(append([]*apiv1.StreamRoute{f.route}, added...))
+	for _, route := range added {
 		stream := f.getStream()
 		stream.ID, stream.Scope = protocol.StreamID(route.GetStreamId()), protocol.GetStreamScope(testNetwork, route)
-		publisher.publishFrames(signBatches(stream.StartFirstRun(), 20, wire.MaxPayloadSize)...)
+		publisher.publishFrames(signBatches(stream.StartFirstRun(), batchCount, wire.MaxPayloadSize)...)
 	}
-	require.Greater(f, f.servers[0].GetStatistics().HistoryBytes, totalBytes)
+	return added
+}
+
+// fillHistory adds streams that leave under 1 MiB of totalBytes free.
+func (f *fixture) fillHistory(publisher *publisherClient, totalBytes int) {
+	f.publishToAddedStreams(publisher, totalBytes/(192<<10)+1, 20)
+	require.Greater(f, f.servers[0].GetStatistics().HistoryBytes, totalBytes-1<<20)
+}
+
+func TestManyStreamsShareTheHistoryAndKeepTheirLastBatches(t *testing.T) {
+	t.Parallel()
+	const totalBytes, batchCount = 8 << 20, 16
+	f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: totalBytes}))
+	publisher := f.startPublisher(0)
+	f.route = f.publishToAddedStreams(publisher, totalBytes/relaycore.MaxChunkBytes, batchCount)[0]
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes <= totalBytes })
+	header, err := f.subscribeAt(0, startLatest).expectFrame(wire.TypeBatch).DecodeHeader()
+	require.NoError(t, err)
+	require.Equal(t, base+batchCount, header.GetHead())
 }
 
 func TestSlowReaderLosesNothingWhileOtherStreamsFillTheHistory(t *testing.T) {

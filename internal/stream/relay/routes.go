@@ -163,6 +163,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	for id, r := range assigned {
 		if s.streams[id] == nil {
 			s.streams[id] = newStream(s, r)
+			s.streamCount.Add(1)
 			added = append(added, s.streams[id])
 		}
 	}
@@ -229,6 +230,7 @@ func (s *Server) removeExpiredStream(st *stream, now time.Time) {
 // removeStreamLocked frees the history. Each feed closes itself at its next check.
 func (s *Server) removeStreamLocked(st *stream, now time.Time) {
 	delete(s.streams, st.id)
+	s.streamCount.Add(-1)
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	st.isRemoved.Store(true)

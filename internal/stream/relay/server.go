@@ -63,7 +63,9 @@ type Server struct {
 	// reclaimableBytes is the part of historyBytes that counts as free for all other batches, and committedBytes the rest.
 	// The difference of two counters would be wrong while another stream updates them.
 	reclaimableBytes, committedBytes atomic.Int64
-	receivedCount, gapCount          atomic.Uint64
+	// streamCount is len(streams).
+	streamCount             atomic.Int64
+	receivedCount, gapCount atomic.Uint64
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex

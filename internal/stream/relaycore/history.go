@@ -286,6 +286,14 @@ func (h *history) EvictThrough(last protocol.Sequence) {
 // GetByteCount returns the memory that the retained batches take.
 func (h *history) GetByteCount() int { return h.byteCount }
 
+// GetLastSegmentBytes returns the least part of GetByteCount that retains the last batch.
+func (h *history) GetLastSegmentBytes() int {
+	if len(h.segments) == 0 {
+		return 0
+	}
+	return cap(h.segments[len(h.segments)-1].frames)
+}
+
 // GetFloor returns the last message that was evicted, or 0.
 func (h *history) GetFloor() protocol.Sequence { return h.floor }
 
