@@ -122,7 +122,7 @@ func (f *feed) queueFrame(head protocol.Sequence, frameType wire.FrameType, body
 }
 
 // answerPing states only the cursor while batches wait, so that the Pong need not follow them. A higher head ahead of its batches
-// would prove a drop to an auditor.
+// would prove a drop to an auditor. A peer takes its Pong as the end of its backlog.
 func (f *feed) answerPing(ping *apiv1.Ping) error {
 	view := f.stream.readView(maxSequence, maxSequence)
 	if f.isPaused() || f.isLive && !f.isPeer && f.shard.output.isBusy() {

@@ -226,6 +226,9 @@ func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
 	}
 	outcome := st.appendFrameLocked(header, frame, nil, now)
 	st.lateLink.recordFrame(p.route, header, outcome, p.peer.GetRelayId(), now)
+	if outcome == relaycore.Duplicate && p.isCurrent && st.isPeerOutpacedLocked(header, now) {
+		return fmt.Errorf("peer sent first sequence %d late, and the publisher link is timely", header.FirstSequence)
+	}
 	return nil
 }
 

@@ -66,6 +66,13 @@ func (st *stream) isPublisherLateLocked(now time.Time) bool {
 		now.Sub(st.getLinkLateTimeLocked()) <= st.server.config.getSilenceTimeout()
 }
 
+// isPeerOutpacedLocked reports whether a peer's copy of a frame is late although the publisher link has frames first, and has been
+// timely for half a deadline. Such a peer protects from no burst, and its copies may be what keeps its uplink full.
+func (st *stream) isPeerOutpacedLocked(header wire.Header, now time.Time) bool {
+	return st.hasPublisher && isFrameLate(st.route.Load(), header, now) && now.Sub(st.lateLink.lateReceivedAt) > st.route.Load().getDeadline()/2 &&
+		st.lateLink.fastestPeer == 0
+}
+
 // getLinkLateTimeLocked returns when the publisher link last made any of its streams late.
 func (st *stream) getLinkLateTimeLocked() time.Time {
 	if st.publisher == nil {

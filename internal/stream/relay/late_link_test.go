@@ -139,3 +139,30 @@ func TestLateFrameOfOneStreamMakesAnotherStreamOfTheLinkFollowAPeer(t *testing.T
 	links[1].publishFrames(batch)
 	subscriber.expectFrames(batch)
 }
+
+func TestRelayLeavesALatePeerOnceItsPublisherLinkIsTimely(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, setLateLinkEpochLength)
+	links := newUnevenPublisher(f, 0).links
+	f.subscribeAt(0, nil)
+	publish := func(age time.Duration, receivers ...*publisherClient) wire.Frame {
+		batch := links[0].run.SignPayloads(f.getTime().Add(-age), "a")
+		for _, link := range receivers {
+			link.publishFrames(batch)
+		}
+		return batch
+	}
+	publish(lateLinkDeadline, links...)
+	f.waitUntil(1, func(s relay.Statistics) bool { return s.ConnectionCount == 2 })
+	var pending []wire.Frame
+	f.waitUntil(1, func(s relay.Statistics) bool {
+		f.advanceClock(lateLinkInterval)
+		if pending = append(pending, publish(0, links[0])); len(pending) > lateLinkBatchCount {
+			links[1].publishFrames(pending[0])
+			pending = pending[1:]
+		}
+		links[1].requestAck()
+		time.Sleep(lateLinkInterval / 4) // The relay checks its timeouts in real time.
+		return s.ConnectionCount == 1
+	})
+}

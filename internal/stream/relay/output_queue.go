@@ -18,7 +18,7 @@ const (
 	maxOutputLead = 10 * time.Millisecond
 	// maxOutputLag is how much unused time the output may make up for, so that late timers on a busy host waste no bandwidth.
 	maxOutputLag = relaycore.CongestedDelay
-	// primaryTurnCount turns of primaries precede each turn of another feed, which is thus slowed but never starved.
+	// primaryTurnCount turns of primaries precede each turn of a backup or peer, which is thus slowed but never starved.
 	primaryTurnCount = 7
 )
 
@@ -75,7 +75,7 @@ type outputQueue struct {
 	isAhead, hasDelayedFeed bool
 }
 
-// recordWrite counts every write, although only subscribers' batches wait.
+// recordWrite counts every write, although only live batches wait.
 func (q *outputQueue) recordWrite(byteCount int) {
 	byteCount += recordHeaderBytes + (1+byteCount/segmentBytes)*packetHeaderBytes
 	if q.unchargedBytes += byteCount; q.unchargedBytes >= chargeBytes {
@@ -96,15 +96,14 @@ func (q *outputQueue) isBusy() bool {
 	return q.countFeeds() > 0 || q.isAhead && q.chargeOutput() > 0
 }
 
-// takeOutputTurn returns the part of chunk that the feed may write now, or queues it. A peer never waits, because it serves many
-// subscribers and takes a Pong as the end of its backlog.
+// takeOutputTurn returns the part of chunk that the feed may write now, or queues it.
 func (f *feed) takeOutputTurn(chunk relaycore.Chunk) (_ relaycore.Chunk, hasTurn bool) {
 	q, clock := &f.shard.output, &f.shard.server.output
 	switch {
 	case f.hasOutputTurn:
 		f.hasOutputTurn = false
 		return takeBatches(chunk, func(byteCount int) bool { return clock.getDuration(byteCount) < maxOutputLead }), true
-	case f.isPeer || !q.isBusy() || f.shard.server.ctx.Err() != nil:
+	case !q.isBusy() || f.shard.server.ctx.Err() != nil:
 		return chunk, true
 	case !f.isWaitingForOutput:
 		q.addFeed(f)
@@ -114,7 +113,7 @@ func (f *feed) takeOutputTurn(chunk relaycore.Chunk) (_ relaycore.Chunk, hasTurn
 
 func (q *outputQueue) addFeed(f *feed) {
 	list := &q.others
-	if f.role.(*subscriber).admitted.Priority == admission.Primary {
+	if sub, isSubscriber := f.role.(*subscriber); isSubscriber && sub.admitted.Priority == admission.Primary {
 		list = &q.primaries
 	}
 	f.isWaitingForOutput, *list = true, append(*list, f)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
@@ -45,4 +46,14 @@ func TestPrimariesAndBackupsGetEveryBatchWithinTheOutputRate(t *testing.T) {
 	}
 	require.Greater(t, time.Since(startedAt).Seconds(), 0.5*subscriberCount*batchCount*payloadSize/byteRate)
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.WaitingFeedCount == 0 })
+}
+
+// After a late publisher every relay follows a peer. Those copies must not displace the subscribers' for an epoch.
+func TestPeersFeedWaitsForTheOutputToo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, withLimits(relay.Limits{OutputBytesPerSecond: 1}))
+	publisher := f.startPublisher(0)
+	f.dialAs(0, f.relayKeys[1]).sendControl(wire.TypeFetch, &apiv1.Fetch{StreamId: testStream})
+	publisher.publishFrames(signBatches(publisher.run, 32, wire.MaxPayloadSize)...)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.WaitingFeedCount > 0 })
 }

@@ -66,7 +66,7 @@ type Statistics struct {
 
 	// The remaining fields are current values. SubscriptionCount includes backup links.
 	ConnectionCount, SubscriptionCount, HistoryBytes int
-	// WaitingFeedCount counts the subscriptions whose batches wait for the uplink.
+	// WaitingFeedCount counts the subscriptions and peers' feeds whose batches wait for the uplink.
 	WaitingFeedCount int
 	// ReclaimableBytes is the part of HistoryBytes that is evicted when other batches need the memory.
 	ReclaimableBytes int
@@ -145,7 +145,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("connections", "Established connections.", statistics.ConnectionCount)
 	sendGauge("subscriptions", "Subscribers' connections, backup links included.", statistics.SubscriptionCount)
-	sendGauge("waiting_subscriptions", "Subscriptions whose batches wait because the uplink is full.", statistics.WaitingFeedCount)
+	sendGauge("waiting_subscriptions", "Subscriptions and peers' feeds whose batches wait because the uplink is full.", statistics.WaitingFeedCount)
 	sendGauge("streams", "Assigned streams.", statistics.StreamCount)
 	sendGauge("stalled_streams", "Streams on which the relay is not current although their publisher may be running.", statistics.StalledStreamCount)
 	sendGauge("unpublished_streams", "Streams that have no known publisher.", statistics.UnpublishedStreamCount)
