@@ -43,6 +43,8 @@ type connection struct {
 	remoteAddress net.Addr
 	onAuthorized  func()
 	quota         *eventloop.InputQuota
+	// acknowledgedBytes is the total at the last countAcknowledgedBytes.
+	acknowledgedBytes uint64
 	// hasSentClose is set by the Close frame, after which no frame is sent or handled.
 	hasSentClose, isReleased bool
 	isCheckDue               bool

@@ -106,6 +106,9 @@ func (s *Server) runUplinkMeter() {
 		}
 		for isLimited := true; isLimited && s.ctx.Err() == nil; {
 			sample := s.sampleUplink()
+			if limit.IsPaused() {
+				sample.AcknowledgedBytes = s.countAcknowledgedBytes()
+			}
 			byteRate := limit.AddSample(time.Now(), sample)
 			s.output.setByteRate(float64(s.config.Limits.OutputBytesPerSecond), byteRate)
 			isLimited = byteRate > 0
@@ -131,6 +134,20 @@ func (s *Server) sampleUplink() (sample relaycore.UplinkSample) {
 	}
 	sample.Duration, sample.SentBytes = time.Since(startedAt), s.output.sentBytes.Load()-previousBytes
 	return sample
+}
+
+// countAcknowledgedBytes returns the progress of all connections since its last call. It makes a system call for each.
+func (s *Server) countAcknowledgedBytes() (byteCount int64) {
+	for _, sh := range s.shards {
+		sh.Execute(func() {
+			for c := range sh.connections {
+				if progress, isRead := c.socket.ReadProgress(); isRead {
+					byteCount, c.acknowledgedBytes = byteCount+int64(progress.AcknowledgedBytes-c.acknowledgedBytes), progress.AcknowledgedBytes
+				}
+			}
+		})
+	}
+	return byteCount
 }
 
 // startTimedWrites pings the publishers, because a Pong carries the acknowledgement without a delay.

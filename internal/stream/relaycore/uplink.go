@@ -20,7 +20,7 @@ const (
 	// minFactor bounds one change, and minByteRate, which is 0.5 Mbit/s, all reductions.
 	minFactor, minByteRate = 0.5, 62_500
 	// A queue that exceeds targetDelay for drainTimeout, although the limit has fallen by congestedFactor, pauses the output. One
-	// that outlasts the pause too is not the relay's, and the output then has no limit for suspensionTime.
+	// that outlasts the pause and the kernel's backlog too is not the relay's, and the output then has no limit for suspensionTime.
 	drainTimeout, suspensionTime = 500 * time.Millisecond, 8 * time.Second
 	// limitLifetime is how long a limit lasts after it has last delayed a feed.
 	limitLifetime = 2 * time.Second
@@ -33,6 +33,13 @@ type UplinkSample struct {
 	// SentBytes is the output during Duration, and HasDelayedFeed is true if a feed waited for the limit then.
 	SentBytes      int64
 	HasDelayedFeed bool
+	// AcknowledgedBytes is the output that has arrived during Duration. It is needed only while UplinkLimit.IsPaused.
+	AcknowledgedBytes int64
+}
+
+// isKernelDrained is false while the kernel still delivers an earlier burst, and while the link delivers nothing.
+func (s UplinkSample) isKernelDrained() bool {
+	return s.AcknowledgedBytes > 0 && s.AcknowledgedBytes <= s.SentBytes+int64(minByteRate*s.Duration.Seconds())
 }
 
 // UplinkLimit finds the rate at which a relay's output leaves no long queue in the network. The zero value is no limit.
@@ -53,9 +60,9 @@ func (l *UplinkLimit) AddSample(now time.Time, sample UplinkSample) (byteRate fl
 	if isCongested || sample.HasDelayedFeed && l.byteRate > 0 {
 		l.expiresAt = now.Add(limitLifetime)
 	}
-	isPaused, isDrained := !l.pausedAt.IsZero(), sample.QueueDelay <= targetDelay || l.byteRate == 0
+	isPaused, isDrained := l.IsPaused(), sample.QueueDelay <= targetDelay || l.byteRate == 0
 	isStuck := !isDrained && l.isSteady(sample)
-	if isPaused && isStuck && now.Sub(l.pausedAt) > drainTimeout+2*sample.Duration {
+	if isPaused && isStuck && sample.isKernelDrained() && now.Sub(l.pausedAt) > drainTimeout+2*sample.Duration {
 		l.suspendedUntil = now.Add(suspensionTime)
 	}
 	if now.Before(l.suspendedUntil) || !now.Before(l.expiresAt) {
@@ -73,11 +80,14 @@ func (l *UplinkLimit) AddSample(now time.Time, sample UplinkSample) (byteRate fl
 	} else if !isPaused && isStuck && now.Sub(l.drainedAt) > drainTimeout && l.byteRate <= max(congestedFactor*l.drainedRate, minByteRate) {
 		l.pausedAt = now
 	}
-	if !l.pausedAt.IsZero() {
+	if l.IsPaused() {
 		return minByteRate
 	}
 	return l.byteRate
 }
+
+// IsPaused reports whether the output is at its minimum to drain the queue.
+func (l *UplinkLimit) IsPaused() bool { return !l.pausedAt.IsZero() }
 
 func (l *UplinkLimit) isSteady(sample UplinkSample) bool {
 	return (sample.QueueDelay - l.previousDelay).Abs() < sample.Duration/steadyDivisor
@@ -91,8 +101,8 @@ func (l *UplinkLimit) getFactor(sample UplinkSample) float64 {
 	} else if delay == 0 {
 		factor = max(factor, emptyFactor)
 	}
-	if !sample.HasDelayedFeed {
-		factor = min(factor, 1) // Nothing has tested the limit.
+	if !sample.HasDelayedFeed || delay >= CongestedDelay {
+		factor = min(factor, 1) // Nothing has tested the limit, or the fall may follow a sample whose packets were all lost.
 	}
 	return min(max(factor, minFactor), 1/minFactor)
 }

@@ -20,6 +20,8 @@ type uplinkModel struct {
 	now                          time.Time
 	byteRate, backlog, linkQueue float64
 	sentBytes, droppedBytes      float64
+	// kernelBacklog has been written, and keeps the link full whatever the limit.
+	kernelBacklog float64
 	// foreignDelay is added to each sample, whatever the relay sends.
 	foreignDelay time.Duration
 }
@@ -35,7 +37,10 @@ func (m *uplinkModel) advanceSample(load float64) {
 		if allowed := m.byteRate * step.Seconds(); m.byteRate > 0 && !m.ignoresLimit && sent > allowed {
 			sent, sample.HasDelayedFeed = allowed, true
 		}
-		m.linkQueue = max(m.linkQueue+sent-m.linkRate*step.Seconds(), 0)
+		released := min(m.kernelBacklog, max(m.linkRate*m.bufferDelay.Seconds()-m.linkQueue, 0))
+		delivered := min(m.linkQueue+released+sent, m.linkRate*step.Seconds())
+		m.linkQueue, m.kernelBacklog = m.linkQueue+released+sent-delivered, m.kernelBacklog-released
+		sample.AcknowledgedBytes += int64(delivered)
 		dropped := max(m.linkQueue-m.linkRate*m.bufferDelay.Seconds(), 0)
 		m.linkQueue, m.backlog = m.linkQueue-dropped, m.backlog-sent+dropped
 		m.sentBytes, m.droppedBytes, sample.SentBytes = m.sentBytes+sent, m.droppedBytes+dropped, sample.SentBytes+int64(sent)
@@ -79,6 +84,15 @@ func TestBacklogDrainsWithoutLossWithinTwiceTheLeastTime(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestLimitOutlastsABurstThatTheKernelHolds(t *testing.T) {
+	m := uplinkModel{linkRate: 1e7, bufferDelay: 100 * time.Millisecond, kernelBacklog: 2e8}
+	m.advanceTime(0.64, time.Second)
+	for m.kernelBacklog > 0 {
+		require.Positive(t, m.byteRate, "%.0f bytes are still in the kernel", m.kernelBacklog)
+		m.advanceSample(0.64)
 	}
 }
 
