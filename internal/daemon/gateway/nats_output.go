@@ -140,6 +140,9 @@ func (s *outputSession) openReplay(ctx context.Context, cursors subscriber.Curso
 	if s.replay, err = newReplayWriter(s.connection, stored, s.Timeout, fail); err != nil {
 		return err
 	}
+	if err := s.trimReplay(ctx, s.replay.client); err != nil { // A store at its limit would end the session before its first checkpoint.
+		return err
+	}
 	if cursors == nil { // Without a cursor file each stream starts with its next message.
 		clear(s.index.entries)
 	}

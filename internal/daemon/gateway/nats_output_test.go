@@ -14,33 +14,59 @@ import (
 	"github.com/streamjury/streamjury/subscriber"
 )
 
-func TestFullStoreDiscardsOldestReplay(t *testing.T) {
-	t.Parallel()
-	const maxStoreSize, messageCount = 1 << 20, 200
-	embedded, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true, JetStream: true, JetStreamMaxStore: maxStoreSize, StoreDir: t.TempDir()})
+const maxTestStoreSize = 1 << 20
+
+// newReplayOutput returns an output whose embedded JetStream has an empty replay stream, and a limit of maxTestStoreSize.
+func newReplayOutput(t *testing.T) (*natsOutput, jetstream.JetStream) {
+	embedded, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true, JetStream: true, JetStreamMaxStore: maxTestStoreSize, StoreDir: t.TempDir()})
 	require.NoError(t, err)
 	embedded.Start()
-	defer embedded.WaitForShutdown()
-	defer embedded.Shutdown()
+	t.Cleanup(embedded.WaitForShutdown)
+	t.Cleanup(embedded.Shutdown)
 	require.True(t, embedded.ReadyForConnections(time.Minute))
 	connection, err := nats.Connect("", nats.InProcessServer(embedded), nats.Timeout(time.Minute))
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(connection.Close)
 	config := Config{NATS: NATSConfig{Prefix: "streamjury", ReplayRetention: time.Hour}, Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
-	output := &natsOutput{gateway: &gateway{Config: config, maxStoreSize: maxStoreSize}, connection: connection}
-	stored, err := output.openReplayStream(t.Context())
+	output := &natsOutput{gateway: &gateway{Config: config, maxStoreSize: maxTestStoreSize}, connection: connection}
+	_, err = output.openReplayStream(t.Context())
 	require.NoError(t, err)
 	client, err := jetstream.New(connection, jetstream.WithDefaultTimeout(time.Minute))
 	require.NoError(t, err)
+	return output, client
+}
+
+func TestFullStoreDiscardsOldestReplay(t *testing.T) {
+	t.Parallel()
+	const messageCount = 200
+	output, client := newReplayOutput(t)
 	for range messageCount {
 		_, err := client.Publish(t.Context(), "streamjury.out.quotes._", make([]byte, 16_000))
 		require.NoError(t, err)
 		require.NoError(t, output.trimReplay(t.Context(), client))
 	}
-	stored, err = client.Stream(t.Context(), stored.CachedInfo().Config.Name)
+	stored, err := client.Stream(t.Context(), output.NATS.getJetStreamName())
 	require.NoError(t, err)
 	require.EqualValues(t, messageCount, stored.CachedInfo().State.LastSeq)
-	require.Greater(t, stored.CachedInfo().State.Bytes, uint64(maxStoreSize/2))
+	require.Greater(t, stored.CachedInfo().State.Bytes, uint64(maxTestStoreSize/2))
+}
+
+func TestSessionDiscardsOldestReplayBeforeItsFirstMessage(t *testing.T) {
+	t.Parallel()
+	output, client := newReplayOutput(t)
+	publishMessage := func() error {
+		_, err := client.Publish(t.Context(), "streamjury.out.quotes._", make([]byte, 16_000))
+		return err
+	}
+	var err error
+	for err == nil {
+		err = publishMessage()
+	}
+	require.ErrorContains(t, err, "insufficient resources")
+	output.index = &replayIndex{entries: map[string]replayEntry{}}
+	session := &outputSession{natsOutput: output}
+	require.NoError(t, session.openReplay(t.Context(), nil, func(error) {}))
+	require.NoError(t, publishMessage())
 }
 
 func TestLastValuesWaitForStartOfOutput(t *testing.T) {
