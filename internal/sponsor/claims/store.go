@@ -255,11 +255,12 @@ func (s *Store) ListBatches() []*apiv1.WithholdPay {
 
 // ListDueBatches is the part of ListBatches to submit now. The ledger applies only the first claims of an epoch, so a former
 // counter, which may have had a few receipts on one side of a partition, leaves the present one a quarter of an epoch.
+// The present one may have started just before the epoch was due to close, and then closes it a whole epoch after its end.
 func (s *Store) ListDueBatches(isCounting bool, now protocol.Timestamp) []*apiv1.WithholdPay {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	schedule := s.getSchedule(s.launchTime)
-	firstWaitingEpoch := schedule.GetEpoch(now.Add(-schedule.Length/2 - schedule.Length/4))
+	firstWaitingEpoch := schedule.GetEpoch(now.Add(-schedule.Length - schedule.Length/4))
 	return slices.DeleteFunc(slices.Clone(s.batches), func(batch *apiv1.WithholdPay) bool {
 		return !isCounting && protocol.Epoch(batch.GetEpoch()) >= firstWaitingEpoch
 	})

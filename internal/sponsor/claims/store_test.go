@@ -141,17 +141,26 @@ func TestReceiptCountsOnceAfterACrashAtAnyTick(t *testing.T) {
 }
 
 func TestFormerCounterSubmitsAQuarterOfAnEpochAfterThePresentOne(t *testing.T) {
-	f := newClaimFixture(t)
-	f.runTicks(2 * traffic.TicksPerEpoch)
-	require.NoError(t, f.submitOutage(testEpochLength, time.Minute))
-	for len(f.store.ListBatches()) == 0 {
-		f.runTicks(1)
+	const epochTicks = traffic.TicksPerEpoch
+	// findDueTick returns the number of ticks from the end of epoch 2 until its claims are due. A negative restartTick means no restart.
+	findDueTick := func(isCounting bool, restartTick int) (tick int) {
+		f := newClaimFixture(t)
+		f.runTicks(2 * epochTicks)
+		require.NoError(t, f.submitOutage(testEpochLength, time.Minute))
+		for ; len(f.store.ListDueBatches(isCounting, f.Now)) == 0; tick++ {
+			require.Less(t, tick, rules.ReportEpochs*epochTicks-epochTicks/2, "the ledger must still take the claims")
+			if tick == restartTick {
+				f.crashCounter()
+			}
+			f.runTicks(1)
+		}
+		return tick
 	}
-	require.Len(t, f.store.ListDueBatches(true, f.Now), 1)
-	f.runTicks(traffic.TicksPerEpoch/4 - 2)
-	require.Empty(t, f.store.ListDueBatches(false, f.Now))
-	f.runTicks(2)
-	require.Len(t, f.store.ListDueBatches(false, f.Now), 1)
+	formerTick := findDueTick(false, -1)
+	// From half an epoch on, the standby would have closed the epoch as the present counter.
+	for restartTick := -1; restartTick < epochTicks/2-1; restartTick++ {
+		require.GreaterOrEqual(t, formerTick-findDueTick(true, restartTick), epochTicks/4, "restart at tick %d", restartTick)
+	}
 }
 
 func TestSubmittedClaimsLeaveTheDisk(t *testing.T) {
