@@ -15,6 +15,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrInvalidRequest reports a request that no node will accept.
 	ErrInvalidRequest = errors.New("invalid request")
+	// ErrOutOfRange is the ErrInvalidRequest for a part of the history that is older than the nodes' retention, or in the future.
+	ErrOutOfRange = fmt.Errorf("%w", ErrInvalidRequest)
 	// ErrUnavailable reports that the context ended before any node answered. A transaction may still be applied.
 	ErrUnavailable = errors.New("ledger unavailable")
 	// ErrOutcomeUnknown reports a transaction that expired, could not pay its fee, or was refused without a record, while it
@@ -59,8 +61,9 @@ func getFinalError(err error) error {
 	switch answer.Code() {
 	case connect.CodeNotFound:
 		return fmt.Errorf("%w: %s", ErrNotFound, answer.Message())
-	case connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied,
-		connect.CodeFailedPrecondition, connect.CodeOutOfRange:
+	case connect.CodeOutOfRange:
+		return fmt.Errorf("%w: %s", ErrOutOfRange, answer.Message())
+	case connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeFailedPrecondition:
 		return fmt.Errorf("%w: %s", ErrInvalidRequest, answer.Message())
 	}
 	return nil

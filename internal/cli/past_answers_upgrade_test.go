@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,16 +16,16 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 )
 
-// The admin's relay joins after the period, and is never paid.
-func TestAnswersAboutClosedPeriodsOutlastTheActivationOfRules5(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, ledgertest.Config{AdjustGenesis: func(genesis *apiv1.Genesis) { genesis.FormatVersion = 4 }})
+// startPaidNetworkOfRules4 returns once three relays have served the stream quotes for a whole epoch.
+func startPaidNetworkOfRules4(t *testing.T) (f *fixture, stopRelays context.CancelFunc) {
+	f = newFixture(t, ledgertest.Config{AdjustGenesis: func(genesis *apiv1.Genesis) { genesis.FormatVersion = 4 }})
+	ctx, stopRelays := context.WithCancel(t.Context())
 	var keepers errgroup.Group
 	for _, nodeKey := range f.addOwnedRelays(3) {
 		relayClient := f.NewClient(nodeKey)
 		keepers.Go(func() error {
-			for ticks := time.Tick(100 * time.Millisecond); t.Context().Err() == nil; <-ticks {
-				_ = relayClient.KeepAlive(t.Context()) // A lost keepalive only costs pay.
+			for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
+				_ = relayClient.KeepAlive(ctx) // A lost keepalive only costs pay.
 			}
 			return nil
 		})
@@ -33,6 +34,35 @@ func TestAnswersAboutClosedPeriodsOutlastTheActivationOfRules5(t *testing.T) {
 	f.Launch()
 	f.mustRun("stream", "create", "quotes", "--relay-count", "3", "--pay-per-epoch", "3000", "--funding", "100000")
 	f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 2))
+	return f, stopRelays
+}
+
+// The inference takes a stream for closed if it pays less than its present price, and has no charge two epochs later.
+func TestClosureUnderRules5ChangesNoInferredReason(t *testing.T) {
+	t.Parallel()
+	f, stopRelays := startPaidNetworkOfRules4(t)
+	f.mustRun("stream", "update", "quotes", "--pay-per-epoch", "300")
+	reducedEpoch := f.GetStatus().Epoch + 1
+	f.WaitForEpoch(protocol.Epoch(reducedEpoch + 1))
+	stopRelays()
+	f.mustRun("stream", "update", "quotes", "--pay-per-epoch", "3000")
+	f.submit(f.AdminKey, &apiv1.ActivateRules{Version: 5})
+	f.WaitUntil("rules 5 are active", func() bool { return f.GetStatus().RulesVersion == 5 })
+	f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 2))
+	readEarnings := func() string {
+		outcome := f.run("relay", "earnings", "--relay-id", "1", "--csv", "--to-epoch", fmt.Sprint(reducedEpoch))
+		require.Zero(t, outcome.exitCode, outcome.error)
+		return outcome.output
+	}
+	expected := readEarnings()
+	f.mustRun("stream", "close", "quotes")
+	require.Equal(t, expected, readEarnings())
+}
+
+// The admin's relay joins after the period, and is never paid.
+func TestAnswersAboutClosedPeriodsOutlastTheActivationOfRules5(t *testing.T) {
+	t.Parallel()
+	f, _ := startPaidNetworkOfRules4(t)
 	f.mustRun("stream", "close", "quotes")
 	lastEpoch := f.GetStatus().Epoch + 1
 	f.WaitForEpoch(protocol.Epoch(lastEpoch + 3)) // An inferred cause reads the charge of two epochs later.

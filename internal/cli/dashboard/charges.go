@@ -68,8 +68,17 @@ type streamEpochsData struct {
 	Stream *apiv1.Stream
 	Epochs *apiv1.EpochRange
 	// Charges descend by epoch.
-	Charges       []*apiv1.StatementLine
-	NextPageToken string
+	Charges            []*apiv1.StatementLine
+	FirstRetainedEpoch uint64
+	NextPageToken      string
+}
+
+// listStreamCharges takes at most chartEpochCount epochs. firstRetainedEpoch is that of queryRetained.
+func (s *server) listStreamCharges(ctx context.Context, id uint32, epochs *apiv1.EpochRange) (_ []*apiv1.StatementLine, firstRetainedEpoch uint64, _ error) {
+	return queryRetained(epochs, func(retained *apiv1.EpochRange) ([]*apiv1.StatementLine, error) {
+		statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: id, Epochs: retained, Page: &apiv1.Page{Size: chartEpochCount}})
+		return statement.GetLines(), err
+	})
 }
 
 // findLastPayingEpoch returns a settled epoch after which stream has no charge so far. Late evidence is paid after the closure.
@@ -106,9 +115,9 @@ func (s *server) loadStreamEpochs(ctx context.Context, request *http.Request, ne
 	if err = cmp.Or(p.err, err); err != nil {
 		return page{}, err
 	}
-	statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: id, Epochs: epochs, Page: &apiv1.Page{Size: listPageSize}})
-	slices.Reverse(statement.GetLines())
-	data := &streamEpochsData{Stream: stream, Epochs: epochs, Charges: statement.GetLines(), NextPageToken: nextPageToken}
+	data := &streamEpochsData{Stream: stream, Epochs: epochs, NextPageToken: nextPageToken}
+	data.Charges, data.FirstRetainedEpoch, err = s.listStreamCharges(ctx, id, epochs)
+	slices.Reverse(data.Charges)
 	return page{Template: "stream_epochs", Title: stream.Settings.GetName() + " by epoch", Section: "/streams", Data: data}, err
 }
 

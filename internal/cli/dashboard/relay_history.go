@@ -17,9 +17,17 @@ type relayHistory struct {
 	Earnings   []*apiv1.Earning
 	Qualities  []*apiv1.RelayQuality
 	Deductions []*apiv1.PayDeduction
+	// FirstRetainedEpoch is that of queryRetained.
+	FirstRetainedEpoch uint64
 }
 
-func (s *server) queryRelayHistory(ctx context.Context, id uint32, epochs *apiv1.EpochRange) (history relayHistory, err error) {
+func (s *server) queryRelayHistory(ctx context.Context, id uint32, epochs *apiv1.EpochRange) (relayHistory, error) {
+	history, firstRetainedEpoch, err := queryRetained(epochs, func(retained *apiv1.EpochRange) (relayHistory, error) { return s.queryRelayEpochs(ctx, id, retained) })
+	history.FirstRetainedEpoch = firstRetainedEpoch
+	return history, err
+}
+
+func (s *server) queryRelayEpochs(ctx context.Context, id uint32, epochs *apiv1.EpochRange) (history relayHistory, err error) {
 	wholeRange := &apiv1.Page{Size: chartEpochCount}
 	var queries errgroup.Group
 	queries.Go(func() error {

@@ -72,7 +72,7 @@ func (s *server) loadRelay(ctx context.Context, request *http.Request, network *
 		epochs := getChartEpochs(network)
 		history, err := s.queryRelayHistory(ctx, id, epochs)
 		data.Charts, data.History = history.buildCharts(epochs), history
-		data.relayHistory = relayHistory{getPreview(history.Earnings), getPreview(history.Qualities), getPreview(history.Deductions)}
+		data.relayHistory = relayHistory{getPreview(history.Earnings), getPreview(history.Qualities), getPreview(history.Deductions), history.FirstRetainedEpoch}
 		return err
 	})
 	return page{Template: "relay", Title: fmt.Sprintf("Relay %d", id), Section: "/relays", Data: data}, queries.Wait()

@@ -3,11 +3,13 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 )
 
 func getChartEpochs(network *apiv1.Network) *apiv1.EpochRange {
@@ -50,9 +52,10 @@ type settlementData struct {
 	Summary    *apiv1.EpochSummary
 	Payments   []*apiv1.Payment
 	// Charges previews the streams of the first of Sponsors that paid.
-	Sponsors      *apiv1.ListSponsorsResponse
-	Charges       []*apiv1.StatementLine
-	NextPageToken string
+	Sponsors        *apiv1.ListSponsorsResponse
+	Charges         []*apiv1.StatementLine
+	IsPastRetention bool
+	NextPageToken   string
 }
 
 func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
@@ -72,9 +75,9 @@ func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *a
 		return page{}, err
 	}
 	for _, sponsor := range data.Sponsors.Sponsors {
-		if len(data.Charges) == 0 && !settlement.Abridged {
+		if len(data.Charges) == 0 && !settlement.Abridged && !data.IsPastRetention {
 			charges, err := s.listCharges(ctx, sponsor.Id, settlement.Epoch, &apiv1.Page{Size: previewSize})
-			if data.Charges = charges.GetLines(); err != nil {
+			if data.Charges, data.IsPastRetention = charges.GetLines(), errors.Is(err, client.ErrOutOfRange); err != nil && !data.IsPastRetention {
 				return page{}, err
 			}
 		}

@@ -40,8 +40,9 @@ type streamData struct {
 	// Charges descend by epoch.
 	Charges []*apiv1.StatementLine
 	// ChargeCount is the number of charges in the epochs of Charts.
-	ChargeCount int
-	Charts      []chart
+	ChargeCount        int
+	FirstRetainedEpoch uint64
+	Charts             []chart
 }
 
 type position struct {
@@ -72,9 +73,8 @@ func (s *server) loadStream(ctx context.Context, request *http.Request, network 
 	})
 	queries.Go(func() error {
 		epochs := getChartEpochs(network)
-		statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{StreamId: stream.Id, Epochs: epochs, Page: &apiv1.Page{Size: chartEpochCount}})
-		lines := statement.GetLines()
-		data.Charts = buildStreamCharts(epochs, lines)
+		lines, firstRetainedEpoch, err := s.listStreamCharges(ctx, stream.Id, epochs)
+		data.Charts, data.FirstRetainedEpoch = buildStreamCharts(epochs, lines), firstRetainedEpoch
 		slices.Reverse(lines)
 		data.Charges, data.ChargeCount = getPreview(lines), len(lines)
 		return err

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,8 +93,10 @@ func Open(config Config) (*Archive, error) {
 	}
 	if failed := archive.files.failed.Load(); failed != nil && err != nil {
 		return nil, errors.Join(fmt.Errorf("archive in %s: %w", config.Directory, err), archive.saveFailedRead(failed))
-	} else if archive.fatal.Err() != nil || !isReadFailedAgain && errors.Is(err, syscall.EIO) {
+	} else if archive.fatal.Err() != nil {
 		return nil, err
+	} else if !isReadFailedAgain && isFileSystemFailure(err) {
+		return nil, fmt.Errorf("%w; if that lasts, delete %s, which the node then rebuilds", err, config.Directory)
 	} else if err != nil {
 		config.Logger.Warn("rebuilding the archive from the history", "directory", config.Directory, "cause", err)
 		if err := config.FS.RemoveAll(config.Directory); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/figures"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -132,6 +133,24 @@ func (a *Archive) ListEarnings(epochs *apiv1.EpochRange, page Page, relays ...*a
 		listed = append(listed, earnings[relay.Id]...)
 	}
 	return listed, nextCursor, nil
+}
+
+// getFirstContextEpoch returns the first epoch on whose payments the reductions of epoch depend.
+func getFirstContextEpoch(epoch uint64) uint64 {
+	return max(epoch, figures.ReductionContextEpochs+1) - figures.ReductionContextEpochs
+}
+
+// ListReductionContext lists each relay's earnings on which the reductions of epoch, a retained one, depend. They may lack
+// the court's deductions and income.
+func (a *Archive) ListReductionContext(epoch uint64, relays ...*apiv1.Relay) (listed []*apiv1.Earning, _ error) {
+	if epoch <= 1 {
+		return nil, nil
+	}
+	earnings, err := a.readEarnings(getFirstContextEpoch(epoch), epoch-1, relays...)
+	for _, relay := range relays {
+		listed = append(listed, earnings[relay.Id]...)
+	}
+	return listed, err
 }
 
 // attributeForfeits divides the relay's forfeited pay among the epochs from firstEpoch on. Held pay is released oldest

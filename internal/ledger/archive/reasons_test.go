@@ -185,6 +185,8 @@ func TestStreamsBeyondThreeAreSummed(t *testing.T) {
 // unchargedStreams makes the inference name each reduction as a closure.
 type unchargedStreams struct{ streamNames }
 
+func (unchargedStreams) IsClosed(*apiv1.Stream) bool { return true }
+
 func (unchargedStreams) GetCharge(*apiv1.Stream, uint64) *apiv1.StreamCharge { return nil }
 
 func (unchargedStreams) GetStream(id uint32) *apiv1.Stream {

@@ -69,7 +69,8 @@ func (a *Archive) pruneIndex(current *progress) error {
 	batch := a.database.NewBatch()
 	defer batch.Close()
 	err := errors.Join(batch.Set(encodeKey(progressTable), current.encode(), nil), batch.DeleteRange(encodeKey(eventTable), encodeKey(eventTable, start.Sequence), nil))
-	for _, grouped := range []table{earningTable, chargeTable, courtEventTable, courtIncomeTable} {
+	err = errors.Join(err, a.pruneGroups(batch, earningTable, 8, getFirstContextEpoch(start.Epoch), false))
+	for _, grouped := range []table{chargeTable, courtEventTable, courtIncomeTable} {
 		err = errors.Join(err, a.pruneGroups(batch, grouped, 8, start.Epoch, false))
 	}
 	err = errors.Join(err, batch.DeleteRange(encodeKey(epochGroupTable), encodeKey(epochGroupTable, start.Epoch), nil))

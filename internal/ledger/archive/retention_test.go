@@ -75,6 +75,19 @@ func TestRetentionChangesNoAnswerThatItDoesNotRefuse(t *testing.T) {
 				earnings, _, err := index.ListEarnings(epochs, page, ledger.GetRelay(1+id))
 				return &apiv1.ListEarningsResponse{Earnings: earnings}, err
 			})
+			if epoch >= firstEpoch {
+				compareAnswers(false, func(index *archive.Archive) (proto.Message, error) {
+					earnings, err := index.ListReductionContext(epoch, ledger.GetRelay(1+id))
+					inputs := new(apiv1.ListEarningsResponse)
+					for _, earning := range earnings {
+						inputs.Earnings = append(inputs.Earnings, &apiv1.Earning{
+							Payment: earning.Payment, UnobservedMs: earning.UnobservedMs,
+							StreamIds: earning.StreamIds, StreamAmounts: earning.StreamAmounts, StreamChanges: earning.StreamChanges,
+						})
+					}
+					return inputs, err
+				})
+			}
 		}
 		for _, key := range accountKeys {
 			present := archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: recordCount, Holdings: figures.GetHoldings(ledger.State, key)}

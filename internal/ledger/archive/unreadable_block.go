@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,12 @@ type failedRead struct {
 	Name   string `json:"name"`
 	Offset int64  `json:"offset"`
 	Size   int    `json:"size"`
+}
+
+// isFileSystemFailure reports whether err comes from a system call. Unless a file is missing, it says nothing about the stored bytes.
+func isFileSystemFailure(err error) bool {
+	number, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && number != syscall.ENOENT
 }
 
 // readMonitoringFS keeps the first failed read.

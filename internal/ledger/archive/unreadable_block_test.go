@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -41,6 +42,31 @@ func TestPassingReadErrorKeepsTheArchive(t *testing.T) {
 		require.FileExists(t, markerPath, "after read %d", readIndex)
 		if readCount.Load() < readIndex {
 			require.Greater(t, readIndex, int64(1))
+			return
+		}
+	}
+}
+
+// Each iteration fails one other system call of Open.
+func TestFailedSystemCallKeepsTheArchive(t *testing.T) {
+	for callIndex := int64(1); ; callIndex++ {
+		directory := copyFixture(t)
+		markerPath := filepath.Join(directory, "original")
+		require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+		var callCount atomic.Int64
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			kinds := []errorfs.OpKind{errorfs.OpOpenDir, errorfs.OpList, errorfs.OpStat, errorfs.OpFileStat, errorfs.OpLock}
+			if slices.Contains(kinds, operation.Kind) && callCount.Add(1) == callIndex {
+				return syscall.ESTALE
+			}
+			return nil
+		}))
+		if opened, err := archive.Open(archive.Config{FS: fileSystem, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)}); err == nil {
+			_ = opened.Close() // It may be the call that fails.
+		}
+		require.FileExists(t, markerPath, "after call %d", callIndex)
+		if callCount.Load() < callIndex {
+			require.Greater(t, callIndex, int64(1))
 			return
 		}
 	}

@@ -20,6 +20,8 @@ const (
 // StreamHistory answers the lookups of AddInferredReductions.
 type StreamHistory interface {
 	GetStream(id uint32) *apiv1.Stream
+	// IsClosed takes a result of GetStream.
+	IsClosed(stream *apiv1.Stream) bool
 	// GetCharge returns nil if stream has none in epoch, or that is not settled.
 	GetCharge(stream *apiv1.Stream, epoch uint64) *apiv1.StreamCharge
 }
@@ -77,7 +79,7 @@ func findReductionCause(stream *apiv1.Stream, epoch uint64, amount float64, hist
 	switch {
 	case charge.GetShortfall() > 0:
 		return apiv1.ReductionCause_REDUCTION_CAUSE_UNDERFUNDED
-	case stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN && isCutShort && history.GetCharge(stream, epoch+2) == nil:
+	case history.IsClosed(stream) && isCutShort && history.GetCharge(stream, epoch+2) == nil:
 		return apiv1.ReductionCause_REDUCTION_CAUSE_CLOSED
 	case charge == nil || amount+1 < steadyPayRatio*bestAmount:
 		return apiv1.ReductionCause_REDUCTION_CAUSE_POSITION_LOST

@@ -44,6 +44,10 @@ func (h settledHistory) GetStream(id uint32) *apiv1.Stream {
 	return h.State.GetStream(protocol.StreamID(id))
 }
 
+func (settledHistory) IsClosed(stream *apiv1.Stream) bool {
+	return stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN
+}
+
 func (h settledHistory) GetCharge(stream *apiv1.Stream, epoch uint64) *apiv1.StreamCharge {
 	for _, settlement := range h.ListSettlements() {
 		for _, charge := range settlement.Charges {

@@ -17,11 +17,22 @@ import (
 type streamHistory struct {
 	service *service
 	events  *archive.Archive
-	err     error
+	// activationMs is 0 until the activation of figures.HistoryOnlyRulesVersion.
+	activationMs int64
+	err          error
+}
+
+// IsClosed ignores a closure after activationMs, which follows every epoch whose causes are inferred.
+func (h *streamHistory) IsClosed(stream *apiv1.Stream) bool {
+	return stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN && (h.activationMs == 0 || stream.GetLastRoute().GetClosedAtMs() <= h.activationMs)
 }
 
 func (h *streamHistory) GetStream(id uint32) (stream *apiv1.Stream) {
-	h.service.ledger.read(func(ledger *state.State) { stream = ledger.GetStream(protocol.StreamID(id)) })
+	h.service.ledger.read(func(ledger *state.State) {
+		if stream = ledger.GetStream(protocol.StreamID(id)); stream != nil {
+			stream.LastRoute = ledger.GetLastRoute(protocol.StreamID(id))
+		}
+	})
 	if stream == nil {
 		var err error
 		stream, err = findRemovedStream(h.events, &apiv1.GetStreamRequest{Id: id})
@@ -45,13 +56,9 @@ func (s *service) addReductions(events *archive.Archive, rulesVersion uint32, re
 	if len(earnings) == 0 {
 		return nil
 	}
-	first, history := earnings[0].Epoch, &streamHistory{service: s, events: events}
-	earlier := &apiv1.EpochRange{FirstEpoch: max(first-min(first, figures.ReductionContextEpochs), 1, events.GetFirstRetainedEpoch()), LastEpoch: first - 1}
-	var preceding []*apiv1.Earning
-	if earlier.FirstEpoch < first {
-		preceding, _, history.err = events.ListEarnings(earlier, archive.Page{Size: figures.ReductionContextEpochs}, relays...)
-	}
+	preceding, contextErr := events.ListReductionContext(earnings[0].Epoch, relays...)
 	firstRecordedEpoch, activationMs, err := events.GetHistoryOnlyActivation()
+	history := &streamHistory{service: s, events: events, activationMs: activationMs, err: contextErr}
 	if activationMs == 0 && rulesVersion < figures.HistoryOnlyRulesVersion {
 		firstRecordedEpoch = math.MaxUint64
 	}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,16 +41,18 @@ type Store struct {
 	samples, messages *prometheus.CounterVec
 	delays            prometheus.Histogram
 
-	// fileMutex precedes mutex. Its holder sees each measurement either in a file or in unsaved.
+	// fileMutex precedes mutex. Its holder sees each measurement either in the result of readDay or in unsaved.
 	fileMutex, mutex sync.Mutex
 	unsaved          map[Day]map[string]*apiv1.ServiceLevel
+	// unwritten replaces each file whose write has failed, and which may or may not have changed. It requires fileMutex.
+	unwritten map[Day]*apiv1.ServiceLevels
 }
 
 // NewStore creates directory at its first save.
 func NewStore(directory string, serviceKey identity.PublicKey, registerer prometheus.Registerer) *Store {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("streamjury_sponsor_", registerer))
 	s := &Store{
-		directory: directory, serviceKey: serviceKey, unsaved: map[Day]map[string]*apiv1.ServiceLevel{},
+		directory: directory, serviceKey: serviceKey, unsaved: map[Day]map[string]*apiv1.ServiceLevel{}, unwritten: map[Day]*apiv1.ServiceLevels{},
 		samples:  factory.NewCounterVec(prometheus.CounterOpts{Name: "samples_total", Help: "Samples of the sweep by outcome: available or unavailable."}, []string{"outcome"}),
 		messages: factory.NewCounterVec(prometheus.CounterOpts{Name: "sampled_messages_total", Help: "Messages in the available samples by outcome: delivered or lost."}, []string{"outcome"}),
 		delays: factory.NewHistogram(prometheus.HistogramOpts{
@@ -87,32 +91,51 @@ func (s *Store) Run(ctx context.Context, logger *slog.Logger) {
 	for isRunning := true; isRunning; {
 		isRunning = retry.Sleep(ctx, saveInterval) == nil
 		if err := s.saveDays(); err != nil {
-			logger.Warn("`sponsor sla` lacks the measurements of the last minute", "error", err)
+			logger.Warn("cannot save the measurements of `sponsor sla`, so a restart would lose the latest", "error", err)
 		}
 	}
 }
 
+// saveDays keeps in memory what it cannot store.
 func (s *Store) saveDays() (err error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	s.mutex.Lock()
-	days := s.unsaved
-	s.unsaved = map[Day]map[string]*apiv1.ServiceLevel{}
+	days := slices.Collect(maps.Keys(s.unsaved))
 	s.mutex.Unlock()
-	for day, added := range days {
-		err = errors.Join(err, s.saveDay(day, added))
+	for _, day := range days {
+		err = errors.Join(err, s.mergeDay(day))
+	}
+	for day, levels := range s.unwritten {
+		writeErr := s.writeDay(day, levels)
+		if err = errors.Join(err, writeErr); writeErr == nil {
+			delete(s.unwritten, day)
+		}
 	}
 	return err
 }
 
-// saveDay also removes the files that precede RetainedDays.
-func (s *Store) saveDay(day Day, added map[string]*apiv1.ServiceLevel) error {
+// mergeDay moves the day from unsaved to unwritten.
+func (s *Store) mergeDay(day Day) error {
 	levels, err := s.readDay(day)
-	if err = errors.Join(err, os.MkdirAll(s.directory, 0o700)); err != nil {
+	if err != nil {
 		return err
 	}
+	s.mutex.Lock()
+	added := s.unsaved[day]
+	delete(s.unsaved, day)
+	s.mutex.Unlock()
 	for name, level := range added {
 		AddLevel(levels.Streams, name, level)
+	}
+	s.unwritten[day] = levels
+	return nil
+}
+
+// writeDay also removes the files that precede RetainedDays.
+func (s *Store) writeDay(day Day, levels *apiv1.ServiceLevels) error {
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
 	}
 	encoded, _ := levels.MarshalVT() // It never fails.
 	entries, err := os.ReadDir(s.directory)
@@ -126,6 +149,9 @@ func (s *Store) saveDay(day Day, added map[string]*apiv1.ServiceLevel) error {
 
 // readDay returns no stream for a day without a file.
 func (s *Store) readDay(day Day) (*apiv1.ServiceLevels, error) {
+	if levels := s.unwritten[day]; levels != nil {
+		return levels.CloneVT(), nil
+	}
 	path, levels := filepath.Join(s.directory, day.String()), &apiv1.ServiceLevels{Streams: map[string]*apiv1.ServiceLevel{}}
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

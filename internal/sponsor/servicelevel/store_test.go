@@ -98,6 +98,28 @@ func TestUnreadableDayIsAnErrorAndIsKept(t *testing.T) {
 	}
 }
 
+func TestFailedSaveLosesNoMeasurement(t *testing.T) {
+	for name, createObstacle := range map[string]func(directory string) error{
+		// A dangling link holds no file, and cannot become a directory.
+		"write": func(directory string) error { return os.Symlink(directory+".missing", directory) },
+		"read":  func(directory string) error { return os.MkdirAll(filepath.Join(directory, "2027-01-10"), 0o700) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(t.TempDir(), "levels")
+			require.NoError(t, createObstacle(directory))
+			runStore(t, directory, func(store *Store) {
+				for range 2 {
+					store.AddMeasurement("quotes", served, noon)
+					require.Error(t, store.saveDays())
+				}
+				require.NoError(t, os.RemoveAll(directory))
+				requireSum(t, store, GetDay(noon), 2, 0)
+			})
+			runStore(t, directory, func(store *Store) { requireSum(t, store, GetDay(noon), 2, 0) })
+		})
+	}
+}
+
 func TestCallerNeedsTheServiceKey(t *testing.T) {
 	_, err := NewStore(t.TempDir(), identity.PublicKey{}, nil).GetServiceLevels(t.Context(), new(apiv1.GetServiceLevelsRequest))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
