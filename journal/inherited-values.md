@@ -12,7 +12,7 @@ The search (internal/stream/publishercore/inheritance.go and fetch.go) is in the
 | Question | Rule |
 |---|---|
 | Is this batch the highest? | It reaches the recorded end. Or a majority that was not empty, and now follows the new run, has none above it. Or no relay has, and it reaches *previous* or most have had an earlier run. |
-| Which relay was not empty? | One that shows another run's proof, or states `has_earlier_run` in its first answer. |
+| Which relay was not empty? | One that shows another run's proof, or states `has_earlier_run` in its first answer, unless [its refill is incomplete](bugs/fixed/partitioned-refill-restores-replaced-value.md). |
 | Is an omission harmless? | Only at the end of a run, and only if such a majority lacks it. |
 | When are all values repeated? | When *previous* does not lead to exactly their batches, and in each later generation. |
 | When does the search give up? | Only when a message is waiting. An idle standby loses nothing by a partition. |
@@ -49,4 +49,4 @@ The first version passed four reproductions, and failed 21 of 300 histories of t
 
 The checker excuses two cases: two provisional runs that share a generation, and a batch whose predecessor in its generation is on no relay. The profile also has no liars and no generations of eight
 messages; a run that fills its generation without the ledger, unaware of a higher one, does not merge that one's values.
-A liar in the majority that confirmed a value can hide it, together with two relays that never had it. Relays that refill from an outdated peer before the publisher reaches them count as witnesses.
+A liar in the majority that confirmed a value can hide it, together with two relays that never had it.

@@ -971,7 +971,9 @@ type Close struct {
 	Code   CloseCode              `protobuf:"varint,1,opt,name=code,proto3,enum=streamjury.v1.CloseCode" json:"code,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
-	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// With COMPLETE, after a live Fetch: the relay has frames, and has not forgotten a batch of which a copy remains.
+	IsWitness     bool `protobuf:"varint,70,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1027,13 @@ func (x *Close) GetHeadProof() []byte {
 		return x.HeadProof
 	}
 	return nil
+}
+
+func (x *Close) GetIsWitness() bool {
+	if x != nil {
+		return x.IsWitness
+	}
+	return false
 }
 
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
@@ -1170,6 +1179,8 @@ type StreamAck struct {
 	QueueDelayMs uint32 `protobuf:"varint,62,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// With head_proof: the relay has had a frame of a run before that of the proof, so it was not empty when that run began.
 	HasEarlierRun bool `protobuf:"varint,63,opt,name=has_earlier_run,json=hasEarlierRun,proto3" json:"has_earlier_run,omitempty"`
+	// Unless 0, the relay has its latest run or the one before only from peers, and too few have answered to show where it ends.
+	UnprovenRunId uint64 `protobuf:"fixed64,70,opt,name=unproven_run_id,json=unprovenRunId,proto3" json:"unproven_run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1283,13 @@ func (x *StreamAck) GetHasEarlierRun() bool {
 		return x.HasEarlierRun
 	}
 	return false
+}
+
+func (x *StreamAck) GetUnprovenRunId() uint64 {
+	if x != nil {
+		return x.UnprovenRunId
+	}
+	return 0
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1472,19 +1490,21 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"r\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\x91\x01\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProofJ\x04\b\x04\x10\a\"G\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\x12\x1d\n" +
+	"\n" +
+	"is_witness\x18F \x01(\bR\tisWitnessJ\x04\b\x04\x10\a\"G\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddressJ\x04\b\x02\x10\x03\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe7\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x8f\x03\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1496,7 +1516,8 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12+\n" +
 	"\x11subscriber_cursor\x18< \x01(\x04R\x10subscriberCursor\x12$\n" +
 	"\x0equeue_delay_ms\x18> \x01(\rR\fqueueDelayMs\x12&\n" +
-	"\x0fhas_earlier_run\x18? \x01(\bR\rhasEarlierRunJ\x04\b\b\x10\r\"\x9d\x01\n" +
+	"\x0fhas_earlier_run\x18? \x01(\bR\rhasEarlierRun\x12&\n" +
+	"\x0funproven_run_id\x18F \x01(\x06R\runprovenRunIdJ\x04\b\b\x10\r\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +

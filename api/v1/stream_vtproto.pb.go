@@ -304,6 +304,7 @@ func (m *Close) CloneVT() *Close {
 	r := new(Close)
 	r.Code = m.Code
 	r.Reason = m.Reason
+	r.IsWitness = m.IsWitness
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -380,6 +381,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.SubscriberCursor = m.SubscriberCursor
 	r.QueueDelayMs = m.QueueDelayMs
 	r.HasEarlierRun = m.HasEarlierRun
+	r.UnprovenRunId = m.UnprovenRunId
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -784,6 +786,9 @@ func (this *Close) EqualVT(that *Close) bool {
 	if string(this.HeadProof) != string(that.HeadProof) {
 		return false
 	}
+	if this.IsWitness != that.IsWitness {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -892,6 +897,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 		return false
 	}
 	if this.HasEarlierRun != that.HasEarlierRun {
+		return false
+	}
+	if this.UnprovenRunId != that.UnprovenRunId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1660,6 +1668,18 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWitness {
+		i--
+		if m.IsWitness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.HeadProof) > 0 {
 		i -= len(m.HeadProof)
 		copy(dAtA[i:], m.HeadProof)
@@ -1821,6 +1841,14 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnprovenRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnprovenRunId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.HasEarlierRun {
 		i--
@@ -2274,6 +2302,9 @@ func (m *Close) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsWitness {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2354,6 +2385,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.HasEarlierRun {
 		n += 3
+	}
+	if m.UnprovenRunId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4025,6 +4059,26 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 				m.HeadProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWitness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4547,6 +4601,16 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEarlierRun = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenRunId", wireType)
+			}
+			m.UnprovenRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnprovenRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,10 +61,11 @@ type valueSource struct {
 
 // recordAck follows recordRelayRun.
 func (v *valueSource) recordAck(feed *feed, state *apiv1.StreamAck) {
+	unprovenRun := wire.RunID(state.GetUnprovenRunId())
 	if v.mayHaveRestarted {
-		v.mayHaveRestarted, v.hasEarlierFrame, v.hasEarlierRun, v.answered = false, state.GetHasEarlierRun(), false, nil
+		v.mayHaveRestarted, v.hasEarlierFrame, v.hasEarlierRun, v.answered = false, state.GetHasEarlierRun() && unprovenRun == 0, false, nil
 	}
-	v.head, v.hasEarlierFrame = protocol.Sequence(state.GetHead()), v.hasEarlierFrame || feed.proof.RunID != 0
+	v.head, v.hasEarlierFrame = protocol.Sequence(state.GetHead()), v.hasEarlierFrame || feed.proof.RunID != 0 && feed.proof.RunID != unprovenRun
 	v.hasEarlierRun = v.hasEarlierRun || state.GetHasEarlierRun()
 }
 

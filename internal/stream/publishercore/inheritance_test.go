@@ -101,6 +101,25 @@ func TestEmptyRelaysDoNotMakeAnOutdatedOneAMajority(t *testing.T) {
 	require.ErrorContains(t, p.warnings[0], "only a minority")
 }
 
+func TestRelayThatCopiedAnOutdatedPeerIsNoWitness(t *testing.T) {
+	w := newWorld(t)
+	first := w.startRetainingPublisher()
+	first.disconnectRelays(3, 4)
+	first.retainValue("a", "2")
+	first.crash()
+	w.restartRelays(0)
+	for _, frame := range w.relays[3].frames {
+		header, err := first.config.Verifier.VerifyFrame(frame)
+		require.NoError(t, err)
+		w.relays[0].receiveFrame(header, frame)
+	}
+	w.relays[0].unprovenRun = first.config.RunID
+	p := w.addPublisher(nil, 0, 3, 4)
+	p.publishConfirmed("next")
+	p.requireValues(map[string]string{})
+	require.ErrorContains(t, p.warnings[0], "only a minority")
+}
+
 func TestIdleSuccessorDropsNoValueWhileItReachesAMinority(t *testing.T) {
 	w := newWorld(t)
 	w.startRetainingPublisher().crash()

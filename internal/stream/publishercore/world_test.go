@@ -41,6 +41,7 @@ type modelRelay struct {
 	queueDelayMs                           uint32
 	// foreignGapEnd ends a gap that no resend closes.
 	foreignGapEnd protocol.Sequence
+	unprovenRun   wire.RunID
 }
 
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) {
@@ -55,6 +56,7 @@ func (r *modelRelay) newAck() *apiv1.StreamAck {
 	}
 	ack := r.log.NewStreamAck(true)
 	ack.GapEnd = max(ack.GapEnd, uint64(r.foreignGapEnd))
+	ack.UnprovenRunId = uint64(r.unprovenRun)
 	ack.Stalled, ack.Backpressure, ack.QueueDelayMs = r.isStalled, r.hasBackpressure, r.queueDelayMs
 	return ack
 }

@@ -92,6 +92,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 	default:
 		ack = st.log.NewStreamAck(detail&ackWithProof != 0 || st.publisher != l)
 		ack.StreamId, ack.Stalled, ack.Backpressure = uint32(id), st.isStalled, st.laggingCount > 0
+		ack.UnprovenRunId = uint64(st.getUnprovenRunLocked())
 		ack.QueueDelayMs = uint32(st.server.GetQueueDelay().Milliseconds())
 	}
 	return ack

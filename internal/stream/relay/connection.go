@@ -55,6 +55,7 @@ type refusal struct {
 	code      apiv1.CloseCode
 	reason    string
 	headProof wire.HeadProof
+	isWitness bool
 }
 
 func newRefusal(code apiv1.CloseCode, format string, arguments ...any) *refusal {
@@ -67,7 +68,7 @@ func (r *refusal) Error() string { return r.reason }
 func newCloseFrame(cause error) *apiv1.Close {
 	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
 	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
-		frame.Code, frame.HeadProof = refused.code, refused.headProof
+		frame.Code, frame.HeadProof, frame.IsWitness = refused.code, refused.headProof, refused.isWitness
 	}
 	return frame
 }

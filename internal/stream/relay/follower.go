@@ -39,8 +39,6 @@ type followerState struct {
 	stalledPeers []uint32
 	// currentCount counts the followed peers that hear the publisher, and whose backlog has arrived.
 	currentCount int
-	// hasBeenCurrent is set by the first publisher link or current peer.
-	hasBeenCurrent bool
 	// dialCount and attempts are zero while the publisher link works.
 	dialCount int
 	attempts  followAttempts
@@ -86,10 +84,9 @@ func (r *route) listPeers(nodeKey identity.PublicKey) []*apiv1.RelayEndpoint {
 // checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back and timely.
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
-	f.hasBeenCurrent = f.hasBeenCurrent || st.hasPublisher || f.currentCount > 0
 	// After a change of the route, the publisher may not know of this relay yet.
 	isUrgent := f.isNeeded && !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
-	if st.mayBeOutdatedLocked() && st.needsRefillLocked() && len(f.cancelByPeer) == 0 { // The last peer has answered.
+	if st.isRefillDialDueLocked(now) {
 		isUrgent, attempts.nextAt = true, time.Time{}
 	}
 	switch {
@@ -114,7 +111,8 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 func (st *stream) followNextPeerLocked() {
 	f, peers := &st.follower, st.listPeers()
 	for range peers {
-		if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
+		f.peerIndex = (f.peerIndex + 1) % len(peers)
+		if id := peers[f.peerIndex].GetRelayId(); f.cancelByPeer[id] == nil && (f.isNeeded || !st.refill.peers[id].hasAnswered()) {
 			if len(f.cancelByPeer) >= followedPeerCount && len(f.stalledPeers) > 0 {
 				f.cancelByPeer[f.stalledPeers[0]]()
 			}
@@ -124,14 +122,15 @@ func (st *stream) followNextPeerLocked() {
 	}
 }
 
-// dependsOnPeersLocked reports whether the last frame came from a peer, and no publisher link has replaced that source. The
+// dependsOnPeersLocked reports whether a subscriber's last frame came from a peer, and no publisher link has replaced that source. The
 // next run may then reach only the peers too, so their feeds must stay open between runs. Other idle streams hold no connection.
 func (st *stream) dependsOnPeersLocked() bool {
-	return !st.hasPublisher && st.unassignedAt.IsZero() && st.lateLink.fastestPeer != 0
+	return st.follower.isNeeded && !st.hasPublisher && st.unassignedAt.IsZero() && st.lateLink.fastestPeer != 0
 }
 
 func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
-	followed := &followedPeer{peerFeed: peerFeed{stream: st, peer: peer}, awaitsPublisher: st.dependsOnPeersLocked(), contiguousUntil: st.log.GetHead()}
+	isRefill := st.startRefillRequestLocked(peer.GetRelayId())
+	followed := &followedPeer{peerFeed: peerFeed{stream: st, peer: peer}, awaitsPublisher: !isRefill && st.dependsOnPeersLocked(), contiguousUntil: st.log.GetHead()}
 	// The Pong is queued behind the peer's backlog, so it marks the moment from which the relay is current.
 	request := slices.Concat(
 		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead()), AwaitsPublisher: followed.awaitsPublisher}),
@@ -249,7 +248,9 @@ func (p *followedPeer) recordEndLocked(cause error) {
 	st := p.stream
 	delete(st.follower.cancelByPeer, p.peer.GetRelayId())
 	st.follower.removeStalledPeer(p.peer.GetRelayId())
-	if closed, isClosed := errors.AsType[*relayclient.CloseError](cause); isClosed && closed.Code == errNoPublisher.code {
+	closed, isClosed := errors.AsType[*relayclient.CloseError](cause)
+	hasAnswered := isClosed && closed.Code == errNoPublisher.code
+	if st.endRefillRequestLocked(p.peer.GetRelayId(), hasAnswered, hasAnswered && closed.IsWitness); hasAnswered {
 		st.follower.attempts.isPublisherAbsent = true
 		if !p.awaitsPublisher && st.dependsOnPeersLocked() && !errors.Is(cause, context.Canceled) {
 			st.startFollowingLocked(p.peer)

@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
@@ -16,22 +18,116 @@ const (
 	maxRefillCount = 32
 )
 
-// mayBeOutdatedLocked reports whether the log's frames come only from peers that may have missed the stream's last batches.
-func (st *stream) mayBeOutdatedLocked() bool {
-	run := st.log.GetRun()
-	return run.ID != 0 && !st.follower.hasBeenCurrent && (run.ID != st.lastRunID || !st.log.HasRunEnded())
+// refillOutcome is the state of the last request to one peer.
+type refillOutcome uint8
+
+const (
+	refillUnasked refillOutcome = iota
+	refillPending
+	refillFailed
+	// refillAnswered is the outcome of a peer that is empty or is refilling too.
+	refillAnswered
+	refillWitnessed
+)
+
+func (o refillOutcome) hasAnswered() bool { return o >= refillAnswered }
+
+// refillState shows whether a relay that started empty has caught up. Until then it is no witness of the stream's end.
+type refillState struct {
+	isComplete bool
+	// peers is nil once isComplete.
+	peers    map[uint32]refillOutcome
+	lastPeer uint32
+	// unprovenRun precedes the log's run, and ended before isComplete.
+	unprovenRun wire.RunID
+}
+
+func (st *stream) countRefillPeersLocked(outcomes ...refillOutcome) (count int) {
+	for _, peer := range st.listPeers() {
+		if slices.Contains(outcomes, st.refill.peers[peer.GetRelayId()]) {
+			count++
+		}
+	}
+	return count
+}
+
+// reviewRefillLocked completes the refill once the log has each confirmed batch of which a copy remains. Such a batch was
+// on a majority, so a majority of witnesses has it too.
+func (st *stream) reviewRefillLocked() {
+	r, run := &st.refill, st.log.GetRun()
+	switch {
+	case r.isComplete:
+		return
+	case st.hasPublisher || st.follower.currentCount > 0:
+	case run.ID != 0 && run.ID == st.lastRunID && st.log.HasRunEnded(),
+		len(r.peers) > 0 && st.countRefillPeersLocked(refillUnasked, refillPending, refillFailed) == 0,
+		len(r.peers) > 0 && st.countRefillPeersLocked(refillWitnessed) > len(st.route.Load().GetRelays())/2:
+		r.unprovenRun = 0
+	default:
+		return
+	}
+	r.isComplete, r.peers = true, nil
+}
+
+func (st *stream) recordRunChangeLocked(previous wire.RunID) {
+	if r := &st.refill; previous != st.log.GetRun().ID {
+		if r.unprovenRun = previous; r.isComplete {
+			r.unprovenRun = 0
+		}
+	}
+}
+
+// getUnprovenRunLocked returns StreamAck.unproven_run_id.
+func (st *stream) getUnprovenRunLocked() wire.RunID {
+	if st.refill.isComplete {
+		return st.refill.unprovenRun
+	}
+	return st.log.GetRun().ID
+}
+
+// startRefillRequestLocked reports whether the refill needs the peer's answer, which a feed that stays open would never give.
+func (st *stream) startRefillRequestLocked(peer uint32) bool {
+	r := &st.refill
+	if r.isComplete || r.peers[peer].hasAnswered() {
+		return false
+	} else if r.peers == nil {
+		r.peers = map[uint32]refillOutcome{}
+	}
+	r.peers[peer], r.lastPeer = refillPending, peer
+	return true
+}
+
+func (st *stream) endRefillRequestLocked(peer uint32, hasAnswered, isWitness bool) {
+	switch peers := st.refill.peers; {
+	case peers[peer] != refillPending:
+	case isWitness:
+		peers[peer] = refillWitnessed
+	case hasAnswered:
+		peers[peer] = refillAnswered
+	default:
+		peers[peer] = refillFailed
+	}
+	st.reviewRefillLocked()
 }
 
 // acceptsRefillGapLocked reports whether one peer's later frame suffices, because no subscriber would be given its gap.
 func (st *stream) acceptsRefillGapLocked() bool {
-	return st.mayBeOutdatedLocked() && !st.follower.isNeeded
+	return !st.refill.isComplete && st.log.GetRun().ID != 0 && !st.follower.isNeeded
 }
 
-// needsRefillLocked reports whether the stream is empty or may be outdated, and has attempts left. A confirmed batch may remain
-// on a single peer, so an outdated stream asks each.
+// needsRefillLocked limits the requests for an empty stream that the ledger has shown without a run.
 func (st *stream) needsRefillLocked() bool {
-	dialCount := st.follower.dialCount
-	return st.log.GetRun().ID == 0 && dialCount < followedPeerCount || st.mayBeOutdatedLocked() && dialCount < len(st.listPeers())
+	return !st.refill.isComplete && (st.mayHaveRunLocked() || st.follower.dialCount < followedPeerCount)
+}
+
+func (st *stream) mayHaveRunLocked() bool { return !st.hasNoRun || st.log.GetRun().ID != 0 }
+
+// isRefillDialDueLocked reports whether the first request to a further peer need not wait. The refill's first request leaves
+// the publisher time to connect, and one that repeats a failure backs off.
+func (st *stream) isRefillDialDueLocked(now time.Time) bool {
+	r := &st.refill
+	return len(r.peers) > 0 && st.mayHaveRunLocked() &&
+		(r.peers[r.lastPeer] != refillPending || now.Sub(st.follower.dialedAt) >= minFollowDelay) && st.countRefillPeersLocked(refillUnasked) > 0
 }
 
 // allowFollowLocked leaves the rate of followLimiter to the streams that have lost their publisher.
@@ -57,9 +153,9 @@ func (st *stream) isRefilling(now time.Time) bool {
 	switch gap, hasGap := st.log.FindGap(st.filler.floor); {
 	case !st.unassignedAt.IsZero() || st.hasNoRun || len(st.listPeers()) == 0:
 		return false
-	case st.needsRefillLocked():
+	case !st.refill.isComplete && st.countRefillPeersLocked(refillUnasked) > 0:
 		return true
-	case (st.log.GetRun().ID == 0 || st.mayBeOutdatedLocked()) && len(f.cancelByPeer) > 0 && now.Sub(f.dialedAt) < fillTimeout:
+	case !st.refill.isComplete && st.countRefillPeersLocked(refillPending) > 0 && now.Sub(f.dialedAt) < fillTimeout:
 		return true
 	default:
 		return st.filler.isRunning && hasGap && gap.Until <= st.filler.refillEnd

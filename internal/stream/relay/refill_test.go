@@ -1,7 +1,11 @@
 package relay_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,6 +42,62 @@ func TestRefillContinuesAfterAnOutdatedPeer(t *testing.T) {
 		observer, _ := f.attachRun(0, nil)
 		observer.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == expectedHead })
 	}
+}
+
+// startCrashedRun gives one batch to the relays of indexes, and returns its end. Their publisher has then gone.
+func (f *fixture) startCrashedRun(indexes ...int) (head uint64) {
+	first := f.startPublisher(indexes[0])
+	batch, publishers := first.publishBatches(1)[0], []*publisherClient{first}
+	for _, index := range indexes[1:] {
+		publisher, _ := f.attachRun(index, nil)
+		publisher.publishFrames(batch)
+		publishers = append(publishers, publisher)
+	}
+	for index, publisher := range publishers {
+		head = publisher.requestAck().GetHead()
+		publisher.Close()
+		f.waitUntil(indexes[index], func(s relay.Statistics) bool { return s.UnpublishedStreamCount == 1 })
+	}
+	return head
+}
+
+func TestRefillAsksEveryPeerAndThenHoldsNoConnection(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 12)
+	expectedHead := f.startCrashedRun(5)
+	f.advanceClockUntil(0, func(relay.Statistics) bool { return f.servers[0].CheckRefill() == nil })
+	for index := range f.servers {
+		f.advanceClockUntil(index, func(s relay.Statistics) bool { return s.ReceivedCount > 0 && s.ConnectionCount == 0 })
+	}
+	observer, _ := f.attachRun(0, nil)
+	observer.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == expectedHead && ack.GetUnprovenRunId() == 0 })
+}
+
+func TestRefilledRelayIsAWitnessOnlyOnceAMajorityOfWitnessesHasAnswered(t *testing.T) {
+	t.Parallel()
+	var blockedAddresses sync.Map
+	f := newFixture(t, 5, func(config *fixtureConfig) {
+		config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if _, isBlocked := blockedAddresses.Load(address); isBlocked {
+				return nil, errors.New("blocked")
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+	blockedAddresses.Store(f.route.Relays[1].Address, true)
+	blockedAddresses.Store(f.route.Relays[2].Address, true)
+	f.startCrashedRun(1, 2, 3, 4)
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount > 0 && f.servers[0].CheckRefill() == nil })
+	observer, ack := f.attachRun(0, nil)
+	require.NotZero(t, ack.GetUnprovenRunId())
+	observer.Close()
+
+	blockedAddresses.Delete(f.route.Relays[1].Address)
+	f.advanceClockUntil(0, func(relay.Statistics) bool {
+		observer, ack := f.attachRun(0, nil)
+		observer.Close()
+		return ack.GetUnprovenRunId() == 0
+	})
 }
 
 func TestRelayIsReadyOnceEachStreamHasItsLastValuesOrHasAskedInVain(t *testing.T) {

@@ -54,6 +54,7 @@ type stream struct {
 	follower   followerState
 	lateLink   lateLinkState
 	filler     fillerState
+	refill     refillState
 	ringPeers  map[uint32]*ringPeer
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
@@ -98,6 +99,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	if st.log.GetRun() != previousRun {
 		st.dismissPublisherLocked()
+		st.recordRunChangeLocked(previousRun.ID)
 	}
 	if source != nil && header.GetRun() == st.log.GetRun() {
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher = source, now, true
@@ -158,6 +160,7 @@ func (st *stream) updateStatusLocked(now time.Time) {
 		st.hasPublisher, st.isStalled = hasPublisher, isStalled
 		st.scheduleFanOutsLocked()
 	}
+	st.reviewRefillLocked()
 	st.requestTickLocked(now)
 }
 

@@ -24,6 +24,7 @@ type CloseError struct {
 	Reason string
 	// HeadProof is not verified.
 	HeadProof wire.HeadProof
+	IsWitness bool
 }
 
 func (e *CloseError) Error() string {
@@ -75,7 +76,7 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	if err := frame.DecodeControl(&closeFrame); err != nil {
 		return nil, err
 	}
-	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof()}
+	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof(), IsWitness: closeFrame.GetIsWitness()}
 }
 
 // readControl decodes the next frame, which must have expectedType, into body.
