@@ -52,7 +52,7 @@ func (st *stream) countRefillPeersLocked(outcomes ...refillOutcome) (count int) 
 }
 
 // reviewRefillLocked completes the refill once the log has each confirmed batch of which a copy remains. Such a batch was
-// on a majority, so a majority of witnesses has it too.
+// on a majority, so a majority of witnesses makes up for peers that fail.
 func (st *stream) reviewRefillLocked() {
 	r, run := &st.refill, st.log.GetRun()
 	switch {
@@ -60,8 +60,8 @@ func (st *stream) reviewRefillLocked() {
 		return
 	case st.hasPublisher || st.follower.currentCount > 0:
 	case run.ID != 0 && run.ID == st.lastRunID && st.log.HasRunEnded(),
-		len(r.peers) > 0 && st.countRefillPeersLocked(refillUnasked, refillPending, refillFailed) == 0,
-		len(r.peers) > 0 && st.countRefillPeersLocked(refillWitnessed) > len(st.route.Load().GetRelays())/2:
+		len(r.peers) > 0 && st.countRefillPeersLocked(refillUnasked, refillPending) == 0 &&
+			(st.countRefillPeersLocked(refillFailed) == 0 || st.countRefillPeersLocked(refillWitnessed) > len(st.route.Load().GetRelays())/2):
 		r.unprovenRun = 0
 	default:
 		return

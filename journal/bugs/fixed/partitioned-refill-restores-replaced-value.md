@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The refill counted dials, not answers. Relay 1 copied the outdated log of relay 4, and the successor took any relay with a frame for a witness, so 1, 4 and 5 were a majority.
 
-**Fix.** One rule ends a refill: the relay hears a publisher or a current peer, has the recorded end, has an answer from every peer, or has one from a majority that are witnesses themselves (`Close.is_witness`).
+**Fix.** One rule ends a refill: the relay hears a publisher or a current peer, has the recorded end, has an answer from every peer, or has asked each and has answers from a majority that are witnesses themselves (`Close.is_witness`).
 Until then it repeats the requests that failed, and names the run in `StreamAck.unproven_run_id`, so that a successor does not count it. Both fields are additions to wire 3.
 
 **Not chosen.** Counting any three answers: two relays that restart together would vouch for each other. Needing every peer: one dead relay would then cost the values in each rolling restart.
