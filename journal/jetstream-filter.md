@@ -19,4 +19,7 @@ The first four come from a reading of nats-server 2.15.3, and were not built.
 The earlier guess was that only nats-server or a proxy could fix this. But the server applies a mapping once, and checks permissions after it. Clients are thus denied `$JS.>`, which they
 never reach by naming it. Without the mapping nothing passes, so a fault of the filter fails closed.
 
+A second wrong guess was that only clients' subjects are mapped. The server's own requests for MQTT are too, so the first version refused every MQTT connection, which a trial with Mosquitto showed.
+Requests for MQTT's streams now map to themselves, and stay denied to clients.
+
 The request keeps its reply subject, so JetStream answers and delivers directly. The gateway's own pull requests and acknowledgements skip the filter, so that its last flush covers them.

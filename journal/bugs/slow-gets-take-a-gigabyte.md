@@ -14,7 +14,8 @@ with one such GET. The clients are disconnected as documented. The limit of 4,09
 **Cause.** Each GET has its own subscription to each stream, with its own queued batches and connection buffers. [A heap profile](../gateway-faults.md#what-remains) has the shares.
 
 **Tried.** A receive buffer that all GETs share, which exempts a subscription's first batches. An earlier disconnection would shorten the peak and not lower it, because all buffers fill within
-one batch. Only subscriptions that GETs share would.
+one batch. With `GOMEMLIMIT=300MiB` the peak was 796 MiB instead of 1,314, so the collector alone cannot fix it. Subscriptions that live GETs share were designed and not built:
+a disconnected client resumes at its own cursor, and so needs its own subscriptions again, and a shared one would have to repeat its possible gap at the start for each client. A fix needs a history of messages in the gateway.
 
 **Workaround.** Connect many clients over NATS, where they share the gateway's subscriptions.
 

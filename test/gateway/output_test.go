@@ -337,9 +337,27 @@ func testLongBacklog(t *testing.T, n *network) {
 	require.Fail(t, "the client was disconnected before the end of the backlog")
 }
 
+// requireMQTTSession opens a persistent session, for which the server makes JetStream requests of its own.
+func requireMQTTSession(t *testing.T, address string) {
+	const connect, expectedAcknowledgement = "\x10\x0d\x00\x04MQTT\x04\x00\x00\x00\x00\x01a", "\x20\x02\x00\x00"
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = io.WriteString(connection, connect)
+	require.NoError(t, err)
+	acknowledgement := make([]byte, len(expectedAcknowledgement))
+	_, err = io.ReadFull(connection, acknowledgement)
+	require.NoError(t, err)
+	require.Equal(t, expectedAcknowledgement, string(acknowledgement))
+}
+
 func testForgery(t *testing.T, n *network) {
-	g := n.startGateway("forged", "--publish", "forged", "--jetstream-source", "FEED", "--subscribe", n.getURL("forged", "forged"), "--jetstream-retention", "1h")
+	mqttAddress := n.AllocateAddress()
+	g := n.startGateway("forged", "--publish", "forged", "--jetstream-source", "FEED", "--subscribe", n.getURL("forged", "forged"), "--jetstream-retention", "1h",
+		"--mqtt-listen-address", mqttAddress)
 	g.waitForSubscriptions(t, 1)
+	requireMQTTSession(t, mqttAddress)
 	denials := make(chan error, 1)
 	connection := connectNATS(t, g.natsAddress, nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { denials <- err }))
 	for _, subject := range []string{

@@ -18,6 +18,8 @@ const (
 	filterPrefix     = "$GATEWAY."
 	unfilteredPrefix = filterPrefix + "unfiltered."
 	filteredPrefix   = filterPrefix + "filtered."
+	// mqttStreamNamesReply matches the reply subject of the only request for MQTT that names no stream. The server ignores an answer that it does not await.
+	mqttStreamNamesReply = "$MQTT.JSA.*.SN.*"
 )
 
 // filtersJetStream reports whether clients may use the JetStream of a server that carries verified messages.
@@ -25,8 +27,26 @@ func (g *gateway) filtersJetStream() bool {
 	return g.protectsOutput() && (g.NATS.ReplayRetention > 0 || g.NATS.SourceStream != "")
 }
 
-func mapJetStreamSubjects(account *server.Account) error {
-	return errors.Join(account.AddMapping(jetStreamPrefix+">", unfilteredPrefix+">"), account.AddMapping(filteredPrefix+">", jetStreamPrefix+">"))
+// listMQTTCalls returns the filters, without jetStreamPrefix, of the requests that concern the streams of the server's MQTT support.
+func listMQTTCalls() (calls []string) {
+	for _, name := range []string{"$MQTT_msgs", "$MQTT_rmsgs", "$MQTT_sess", "$MQTT_qos2in", "$MQTT_out"} {
+		for _, prefix := range []string{"API.*.*.", "API.*.*.*.", "ACK."} {
+			calls = append(calls, prefix+name, prefix+name+".>")
+		}
+	}
+	return calls
+}
+
+// mapJetStreamSubjects exempts the server's own requests for MQTT, by mapping them to themselves. The first mapping that matches applies.
+func mapJetStreamSubjects(account *server.Account) (err error) {
+	for _, call := range listMQTTCalls() {
+		destination := call
+		for index := 1; strings.Contains(destination, "*"); index++ {
+			destination = strings.Replace(destination, "*", fmt.Sprintf("{{wildcard(%d)}}", index), 1)
+		}
+		err = errors.Join(err, account.AddMapping(jetStreamPrefix+call, jetStreamPrefix+destination))
+	}
+	return errors.Join(err, account.AddMapping(jetStreamPrefix+">", unfilteredPrefix+">"), account.AddMapping(filteredPrefix+">", jetStreamPrefix+">"))
 }
 
 // bypassFilter returns the subject on which the gateway's own request reaches jetStreamSubject directly.
@@ -59,7 +79,7 @@ func (g *gateway) forwardJetStreamRequest(connection *nats.Conn, request *nats.M
 	call, isRequest := strings.CutPrefix(request.Subject, unfilteredPrefix)
 	if !isRequest {
 		return errors.New("it is a consumer's delivery")
-	} else if g.isReservedSubject(request.Reply) {
+	} else if g.isReservedSubject(request.Reply) && (call != "API.STREAM.NAMES" || !server.SubjectMatchesFilter(request.Reply, mqttStreamNamesReply)) {
 		return fmt.Errorf("reply subject %q belongs to the gateway", request.Reply)
 	}
 	if strings.HasPrefix(call, "API.CONSUMER.CREATE.") || strings.HasPrefix(call, "API.CONSUMER.DURABLE.CREATE.") {

@@ -97,10 +97,8 @@ func (g *gateway) listDeniedFilters() []string {
 	for _, call := range []string{"CREATE", "UPDATE", "RESTORE", "SNAPSHOT", "DELETE", "PURGE", "MSG.DELETE"} {
 		filters = append(filters, unfilteredPrefix+"API.STREAM."+call+".>")
 	}
-	for _, name := range []string{"$MQTT_msgs", "$MQTT_rmsgs", "$MQTT_sess", "$MQTT_qos2in", "$MQTT_out"} {
-		for _, prefix := range []string{unfilteredPrefix + "API.*.*.", unfilteredPrefix + "API.*.*.*."} {
-			filters = append(filters, prefix+name, prefix+name+".>")
-		}
+	for _, call := range listMQTTCalls() {
+		filters = append(filters, unfilteredPrefix+call)
 	}
 	return filters
 }
