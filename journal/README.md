@@ -90,6 +90,8 @@ is the design on paper that preceded the code.
 | | [audit-waves](audit-waves.md) | The budget when 5% of the relays drop during outages, and the tail of a proof |
 | | [time-to-ejection](time-to-ejection.md) | Where the time and the messages of an ejection go, and schedules of excused outages |
 | | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
+| | [sequential-search](sequential-search.md) | Reports start sequential tests, each kind with its own account; supersedes sentinel-scores |
+| | [jury-sizes](jury-sizes.md) | Strata, commitments, and follow-up juries sized for their window |
 | | [overload-gate](overload-gate.md) | Work starts only as fast as it finishes, and waiting is cheaper than a refusal |
 | | [revocation](revocation.md) | Ending one account's access through the public ledger |
 | | [join-cost](join-cost.md) | One signature and seven packets for a join |

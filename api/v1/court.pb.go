@@ -716,6 +716,10 @@ type SentinelRecord struct {
 	Samples   *SampleSummary         `protobuf:"bytes,3,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with CHARGE_UNAVAILABLE. The samples count path faults, so they only open a case and are no evidence.
 	HasPathFaults bool `protobuf:"varint,4,opt,name=has_path_faults,json=hasPathFaults,proto3" json:"has_path_faults,omitempty"`
+	// Rules 5, with has_path_faults. Only a sentinel can state one, so no juror or flagger can divert a jury's samples with it.
+	Stratum *Stratum `protobuf:"bytes,120,opt,name=stratum,proto3" json:"stratum,omitempty"`
+	// Rules 5, with has_path_faults. The relays that the sentinel may soon accuse of downtime. It sizes this case's first jury.
+	SuspectCount  uint32 `protobuf:"varint,121,opt,name=suspect_count,json=suspectCount,proto3" json:"suspect_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +782,85 @@ func (x *SentinelRecord) GetHasPathFaults() bool {
 	return false
 }
 
+func (x *SentinelRecord) GetStratum() *Stratum {
+	if x != nil {
+		return x.Stratum
+	}
+	return nil
+}
+
+func (x *SentinelRecord) GetSuspectCount() uint32 {
+	if x != nil {
+		return x.SuspectCount
+	}
+	return 0
+}
+
+// Stratum states where the accused has served the sentinel. A seat omits most openings there until its own samples refute
+// that. It is no evidence, and changes no budget.
+type Stratum struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Streams without a failed sample or a reported outage.
+	ClearedStreamIds []uint32 `protobuf:"varint,1,rep,packed,name=cleared_stream_ids,json=clearedStreamIds,proto3" json:"cleared_stream_ids,omitempty"`
+	// Only WebSocket samples failed.
+	ClearsTls bool `protobuf:"varint,2,opt,name=clears_tls,json=clearsTls,proto3" json:"clears_tls,omitempty"`
+	// Most failures were on streams whose windows are rarely empty.
+	ClearsQuietStreams bool `protobuf:"varint,3,opt,name=clears_quiet_streams,json=clearsQuietStreams,proto3" json:"clears_quiet_streams,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Stratum) Reset() {
+	*x = Stratum{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stratum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stratum) ProtoMessage() {}
+
+func (x *Stratum) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stratum.ProtoReflect.Descriptor instead.
+func (*Stratum) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stratum) GetClearedStreamIds() []uint32 {
+	if x != nil {
+		return x.ClearedStreamIds
+	}
+	return nil
+}
+
+func (x *Stratum) GetClearsTls() bool {
+	if x != nil {
+		return x.ClearsTls
+	}
+	return false
+}
+
+func (x *Stratum) GetClearsQuietStreams() bool {
+	if x != nil {
+		return x.ClearsQuietStreams
+	}
+	return false
+}
+
 // SampleSummary states what one auditor observed.
 type SampleSummary struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +891,7 @@ type SampleSummary struct {
 
 func (x *SampleSummary) Reset() {
 	*x = SampleSummary{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[3]
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +903,7 @@ func (x *SampleSummary) String() string {
 func (*SampleSummary) ProtoMessage() {}
 
 func (x *SampleSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[3]
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +916,7 @@ func (x *SampleSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleSummary.ProtoReflect.Descriptor instead.
 func (*SampleSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SampleSummary) GetStartedAtMs() int64 {
@@ -942,7 +1025,7 @@ type SamplingHint struct {
 
 func (x *SamplingHint) Reset() {
 	*x = SamplingHint{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1037,7 @@ func (x *SamplingHint) String() string {
 func (*SamplingHint) ProtoMessage() {}
 
 func (x *SamplingHint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1050,7 @@ func (x *SamplingHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplingHint.ProtoReflect.Descriptor instead.
 func (*SamplingHint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SamplingHint) GetIsTotal() bool {
@@ -1028,7 +1111,7 @@ type DowntimePeriod struct {
 
 func (x *DowntimePeriod) Reset() {
 	*x = DowntimePeriod{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1123,7 @@ func (x *DowntimePeriod) String() string {
 func (*DowntimePeriod) ProtoMessage() {}
 
 func (x *DowntimePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1136,7 @@ func (x *DowntimePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DowntimePeriod.ProtoReflect.Descriptor instead.
 func (*DowntimePeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DowntimePeriod) GetStartedAtMs() int64 {
@@ -1111,7 +1194,7 @@ type CastVote struct {
 
 func (x *CastVote) Reset() {
 	*x = CastVote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1206,7 @@ func (x *CastVote) String() string {
 func (*CastVote) ProtoMessage() {}
 
 func (x *CastVote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1219,7 @@ func (x *CastVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CastVote.ProtoReflect.Descriptor instead.
 func (*CastVote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CastVote) GetCaseId() uint64 {
@@ -1253,7 +1336,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1348,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1361,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Panel) GetKind() PanelKind {
@@ -1437,7 +1520,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1532,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1545,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetJurorId() uint32 {
@@ -1515,7 +1598,7 @@ type Flag struct {
 
 func (x *Flag) Reset() {
 	*x = Flag{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1610,7 @@ func (x *Flag) String() string {
 func (*Flag) ProtoMessage() {}
 
 func (x *Flag) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1623,7 @@ func (x *Flag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flag.ProtoReflect.Descriptor instead.
 func (*Flag) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Flag) GetFlaggerId() uint32 {
@@ -1590,7 +1673,7 @@ type SentinelEvidence struct {
 
 func (x *SentinelEvidence) Reset() {
 	*x = SentinelEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1685,7 @@ func (x *SentinelEvidence) String() string {
 func (*SentinelEvidence) ProtoMessage() {}
 
 func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1698,7 @@ func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentinelEvidence.ProtoReflect.Descriptor instead.
 func (*SentinelEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SentinelEvidence) GetSponsorId() uint32 {
@@ -1703,7 +1786,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1798,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1811,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Case) GetId() uint64 {
@@ -1972,7 +2055,7 @@ type OwedSeatFee struct {
 
 func (x *OwedSeatFee) Reset() {
 	*x = OwedSeatFee{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2067,7 @@ func (x *OwedSeatFee) String() string {
 func (*OwedSeatFee) ProtoMessage() {}
 
 func (x *OwedSeatFee) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2080,7 @@ func (x *OwedSeatFee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedSeatFee.ProtoReflect.Descriptor instead.
 func (*OwedSeatFee) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OwedSeatFee) GetRelayId() uint32 {
@@ -2026,7 +2109,7 @@ type AbsenceEvidence struct {
 
 func (x *AbsenceEvidence) Reset() {
 	*x = AbsenceEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2121,7 @@ func (x *AbsenceEvidence) String() string {
 func (*AbsenceEvidence) ProtoMessage() {}
 
 func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2134,7 @@ func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceEvidence.ProtoReflect.Descriptor instead.
 func (*AbsenceEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbsenceEvidence) GetFirstAbsentAtMs() int64 {
@@ -2102,7 +2185,7 @@ type CourtSnapshot struct {
 
 func (x *CourtSnapshot) Reset() {
 	*x = CourtSnapshot{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2197,7 @@ func (x *CourtSnapshot) String() string {
 func (*CourtSnapshot) ProtoMessage() {}
 
 func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2210,7 @@ func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtSnapshot.ProtoReflect.Descriptor instead.
 func (*CourtSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CourtSnapshot) GetTimeMs() int64 {
@@ -2232,7 +2315,7 @@ type CourtRecord struct {
 
 func (x *CourtRecord) Reset() {
 	*x = CourtRecord{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2327,7 @@ func (x *CourtRecord) String() string {
 func (*CourtRecord) ProtoMessage() {}
 
 func (x *CourtRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2340,7 @@ func (x *CourtRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtRecord.ProtoReflect.Descriptor instead.
 func (*CourtRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CourtRecord) GetRelayId() uint32 {
@@ -2323,7 +2406,7 @@ type PanelBudget struct {
 
 func (x *PanelBudget) Reset() {
 	*x = PanelBudget{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2418,7 @@ func (x *PanelBudget) String() string {
 func (*PanelBudget) ProtoMessage() {}
 
 func (x *PanelBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2431,7 @@ func (x *PanelBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelBudget.ProtoReflect.Descriptor instead.
 func (*PanelBudget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PanelBudget) GetSpentBillionths() uint64 {
@@ -2415,7 +2498,7 @@ type AuditPool struct {
 
 func (x *AuditPool) Reset() {
 	*x = AuditPool{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2510,7 @@ func (x *AuditPool) String() string {
 func (*AuditPool) ProtoMessage() {}
 
 func (x *AuditPool) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2523,7 @@ func (x *AuditPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPool.ProtoReflect.Descriptor instead.
 func (*AuditPool) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditPool) GetCapacity() int64 {
@@ -2505,7 +2588,7 @@ type SponsorAuditAccount struct {
 
 func (x *SponsorAuditAccount) Reset() {
 	*x = SponsorAuditAccount{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2600,7 @@ func (x *SponsorAuditAccount) String() string {
 func (*SponsorAuditAccount) ProtoMessage() {}
 
 func (x *SponsorAuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2613,7 @@ func (x *SponsorAuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorAuditAccount.ProtoReflect.Descriptor instead.
 func (*SponsorAuditAccount) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SponsorAuditAccount) GetSponsorId() uint32 {
@@ -2567,7 +2650,7 @@ type ChargeAuditBudget struct {
 
 func (x *ChargeAuditBudget) Reset() {
 	*x = ChargeAuditBudget{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2662,7 @@ func (x *ChargeAuditBudget) String() string {
 func (*ChargeAuditBudget) ProtoMessage() {}
 
 func (x *ChargeAuditBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2675,7 @@ func (x *ChargeAuditBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargeAuditBudget.ProtoReflect.Descriptor instead.
 func (*ChargeAuditBudget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChargeAuditBudget) GetMessageCount() uint64 {
@@ -2621,7 +2704,7 @@ type AuditAllowance struct {
 
 func (x *AuditAllowance) Reset() {
 	*x = AuditAllowance{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2716,7 @@ func (x *AuditAllowance) String() string {
 func (*AuditAllowance) ProtoMessage() {}
 
 func (x *AuditAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2729,7 @@ func (x *AuditAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAllowance.ProtoReflect.Descriptor instead.
 func (*AuditAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditAllowance) GetCapacity() int64 {
@@ -2674,7 +2757,7 @@ type AuditSpending struct {
 
 func (x *AuditSpending) Reset() {
 	*x = AuditSpending{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2769,7 @@ func (x *AuditSpending) String() string {
 func (*AuditSpending) ProtoMessage() {}
 
 func (x *AuditSpending) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2782,7 @@ func (x *AuditSpending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSpending.ProtoReflect.Descriptor instead.
 func (*AuditSpending) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditSpending) GetIntervalEndMs() int64 {
@@ -2731,7 +2814,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2826,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2839,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -2804,7 +2887,7 @@ type WithholdPay struct {
 
 func (x *WithholdPay) Reset() {
 	*x = WithholdPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2899,7 @@ func (x *WithholdPay) String() string {
 func (*WithholdPay) ProtoMessage() {}
 
 func (x *WithholdPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2912,7 @@ func (x *WithholdPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdPay.ProtoReflect.Descriptor instead.
 func (*WithholdPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WithholdPay) GetEpoch() uint64 {
@@ -2882,7 +2965,7 @@ type WithholdingClaim struct {
 
 func (x *WithholdingClaim) Reset() {
 	*x = WithholdingClaim{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2977,7 @@ func (x *WithholdingClaim) String() string {
 func (*WithholdingClaim) ProtoMessage() {}
 
 func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2990,7 @@ func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingClaim.ProtoReflect.Descriptor instead.
 func (*WithholdingClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WithholdingClaim) GetRelayId() uint32 {
@@ -2964,7 +3047,7 @@ type OutagePart struct {
 
 func (x *OutagePart) Reset() {
 	*x = OutagePart{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3059,7 @@ func (x *OutagePart) String() string {
 func (*OutagePart) ProtoMessage() {}
 
 func (x *OutagePart) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3072,7 @@ func (x *OutagePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutagePart.ProtoReflect.Descriptor instead.
 func (*OutagePart) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OutagePart) GetOutageMs() uint64 {
@@ -3017,7 +3100,7 @@ type EpochOutage struct {
 
 func (x *EpochOutage) Reset() {
 	*x = EpochOutage{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3112,7 @@ func (x *EpochOutage) String() string {
 func (*EpochOutage) ProtoMessage() {}
 
 func (x *EpochOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3125,7 @@ func (x *EpochOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochOutage.ProtoReflect.Descriptor instead.
 func (*EpochOutage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochOutage) GetEpoch() uint64 {
@@ -3081,7 +3164,7 @@ type PayDeduction struct {
 
 func (x *PayDeduction) Reset() {
 	*x = PayDeduction{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3176,7 @@ func (x *PayDeduction) String() string {
 func (*PayDeduction) ProtoMessage() {}
 
 func (x *PayDeduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3189,7 @@ func (x *PayDeduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
 func (*PayDeduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PayDeduction) GetRelayId() uint32 {
@@ -3185,7 +3268,7 @@ type ReportDeliveryQuality struct {
 
 func (x *ReportDeliveryQuality) Reset() {
 	*x = ReportDeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3280,7 @@ func (x *ReportDeliveryQuality) String() string {
 func (*ReportDeliveryQuality) ProtoMessage() {}
 
 func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[28]
+	mi := &file_streamjury_v1_court_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3293,7 @@ func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
 func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportDeliveryQuality) GetEpoch() uint64 {
@@ -3241,7 +3324,7 @@ type DeliveryQuality struct {
 
 func (x *DeliveryQuality) Reset() {
 	*x = DeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3336,7 @@ func (x *DeliveryQuality) String() string {
 func (*DeliveryQuality) ProtoMessage() {}
 
 func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[29]
+	mi := &file_streamjury_v1_court_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3349,7 @@ func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
 func (*DeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliveryQuality) GetRelayId() uint32 {
@@ -3310,7 +3393,7 @@ type CourtEvent struct {
 
 func (x *CourtEvent) Reset() {
 	*x = CourtEvent{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3405,7 @@ func (x *CourtEvent) String() string {
 func (*CourtEvent) ProtoMessage() {}
 
 func (x *CourtEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[30]
+	mi := &file_streamjury_v1_court_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3418,7 @@ func (x *CourtEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
 func (*CourtEvent) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CourtEvent) GetDeductions() []*PayDeduction {
@@ -3375,7 +3458,7 @@ type RelayPenalties struct {
 
 func (x *RelayPenalties) Reset() {
 	*x = RelayPenalties{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[31]
+	mi := &file_streamjury_v1_court_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3470,7 @@ func (x *RelayPenalties) String() string {
 func (*RelayPenalties) ProtoMessage() {}
 
 func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[31]
+	mi := &file_streamjury_v1_court_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3483,7 @@ func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
 func (*RelayPenalties) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayPenalties) GetDeductions() []*PayDeduction {
@@ -3451,7 +3534,7 @@ type RelayCourtState struct {
 
 func (x *RelayCourtState) Reset() {
 	*x = RelayCourtState{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[32]
+	mi := &file_streamjury_v1_court_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3546,7 @@ func (x *RelayCourtState) String() string {
 func (*RelayCourtState) ProtoMessage() {}
 
 func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[32]
+	mi := &file_streamjury_v1_court_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3559,7 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
@@ -3563,7 +3646,7 @@ type EpochPay struct {
 
 func (x *EpochPay) Reset() {
 	*x = EpochPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[33]
+	mi := &file_streamjury_v1_court_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3658,7 @@ func (x *EpochPay) String() string {
 func (*EpochPay) ProtoMessage() {}
 
 func (x *EpochPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[33]
+	mi := &file_streamjury_v1_court_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3671,7 @@ func (x *EpochPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
 func (*EpochPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EpochPay) GetEpoch() uint64 {
@@ -3668,7 +3751,7 @@ type SponsorPay struct {
 
 func (x *SponsorPay) Reset() {
 	*x = SponsorPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[34]
+	mi := &file_streamjury_v1_court_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3763,7 @@ func (x *SponsorPay) String() string {
 func (*SponsorPay) ProtoMessage() {}
 
 func (x *SponsorPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[34]
+	mi := &file_streamjury_v1_court_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3776,7 @@ func (x *SponsorPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
 func (*SponsorPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SponsorPay) GetSponsorId() uint32 {
@@ -3791,7 +3874,7 @@ type PaySubtotal struct {
 
 func (x *PaySubtotal) Reset() {
 	*x = PaySubtotal{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[35]
+	mi := &file_streamjury_v1_court_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3886,7 @@ func (x *PaySubtotal) String() string {
 func (*PaySubtotal) ProtoMessage() {}
 
 func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[35]
+	mi := &file_streamjury_v1_court_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3899,7 @@ func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
 func (*PaySubtotal) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PaySubtotal) GetEpoch() uint64 {
@@ -3858,13 +3941,20 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xbe\x01\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\x95\x02\n" +
 	"\x0eSentinelRecord\x12\x1d\n" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
 	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12&\n" +
-	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x80\x04\n" +
+	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\x120\n" +
+	"\astratum\x18x \x01(\v2\x16.streamjury.v1.StratumR\astratum\x12#\n" +
+	"\rsuspect_count\x18y \x01(\rR\fsuspectCount\"\x88\x01\n" +
+	"\aStratum\x12,\n" +
+	"\x12cleared_stream_ids\x18\x01 \x03(\rR\x10clearedStreamIds\x12\x1d\n" +
+	"\n" +
+	"clears_tls\x18\x02 \x01(\bR\tclearsTls\x120\n" +
+	"\x14clears_quiet_streams\x18\x03 \x01(\bR\x12clearsQuietStreams\"\x80\x04\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
@@ -4215,7 +4305,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -4228,103 +4318,105 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*CourtParameters)(nil),       // 8: streamjury.v1.CourtParameters
 	(*FlagRelay)(nil),             // 9: streamjury.v1.FlagRelay
 	(*SentinelRecord)(nil),        // 10: streamjury.v1.SentinelRecord
-	(*SampleSummary)(nil),         // 11: streamjury.v1.SampleSummary
-	(*SamplingHint)(nil),          // 12: streamjury.v1.SamplingHint
-	(*DowntimePeriod)(nil),        // 13: streamjury.v1.DowntimePeriod
-	(*CastVote)(nil),              // 14: streamjury.v1.CastVote
-	(*Panel)(nil),                 // 15: streamjury.v1.Panel
-	(*Vote)(nil),                  // 16: streamjury.v1.Vote
-	(*Flag)(nil),                  // 17: streamjury.v1.Flag
-	(*SentinelEvidence)(nil),      // 18: streamjury.v1.SentinelEvidence
-	(*Case)(nil),                  // 19: streamjury.v1.Case
-	(*OwedSeatFee)(nil),           // 20: streamjury.v1.OwedSeatFee
-	(*AbsenceEvidence)(nil),       // 21: streamjury.v1.AbsenceEvidence
-	(*CourtSnapshot)(nil),         // 22: streamjury.v1.CourtSnapshot
-	(*CourtRecord)(nil),           // 23: streamjury.v1.CourtRecord
-	(*PanelBudget)(nil),           // 24: streamjury.v1.PanelBudget
-	(*AuditPool)(nil),             // 25: streamjury.v1.AuditPool
-	(*SponsorAuditAccount)(nil),   // 26: streamjury.v1.SponsorAuditAccount
-	(*ChargeAuditBudget)(nil),     // 27: streamjury.v1.ChargeAuditBudget
-	(*AuditAllowance)(nil),        // 28: streamjury.v1.AuditAllowance
-	(*AuditSpending)(nil),         // 29: streamjury.v1.AuditSpending
-	(*Membership)(nil),            // 30: streamjury.v1.Membership
-	(*WithholdPay)(nil),           // 31: streamjury.v1.WithholdPay
-	(*WithholdingClaim)(nil),      // 32: streamjury.v1.WithholdingClaim
-	(*OutagePart)(nil),            // 33: streamjury.v1.OutagePart
-	(*EpochOutage)(nil),           // 34: streamjury.v1.EpochOutage
-	(*PayDeduction)(nil),          // 35: streamjury.v1.PayDeduction
-	(*ReportDeliveryQuality)(nil), // 36: streamjury.v1.ReportDeliveryQuality
-	(*DeliveryQuality)(nil),       // 37: streamjury.v1.DeliveryQuality
-	(*CourtEvent)(nil),            // 38: streamjury.v1.CourtEvent
-	(*RelayPenalties)(nil),        // 39: streamjury.v1.RelayPenalties
-	(*RelayCourtState)(nil),       // 40: streamjury.v1.RelayCourtState
-	(*EpochPay)(nil),              // 41: streamjury.v1.EpochPay
-	(*SponsorPay)(nil),            // 42: streamjury.v1.SponsorPay
-	(*PaySubtotal)(nil),           // 43: streamjury.v1.PaySubtotal
+	(*Stratum)(nil),               // 11: streamjury.v1.Stratum
+	(*SampleSummary)(nil),         // 12: streamjury.v1.SampleSummary
+	(*SamplingHint)(nil),          // 13: streamjury.v1.SamplingHint
+	(*DowntimePeriod)(nil),        // 14: streamjury.v1.DowntimePeriod
+	(*CastVote)(nil),              // 15: streamjury.v1.CastVote
+	(*Panel)(nil),                 // 16: streamjury.v1.Panel
+	(*Vote)(nil),                  // 17: streamjury.v1.Vote
+	(*Flag)(nil),                  // 18: streamjury.v1.Flag
+	(*SentinelEvidence)(nil),      // 19: streamjury.v1.SentinelEvidence
+	(*Case)(nil),                  // 20: streamjury.v1.Case
+	(*OwedSeatFee)(nil),           // 21: streamjury.v1.OwedSeatFee
+	(*AbsenceEvidence)(nil),       // 22: streamjury.v1.AbsenceEvidence
+	(*CourtSnapshot)(nil),         // 23: streamjury.v1.CourtSnapshot
+	(*CourtRecord)(nil),           // 24: streamjury.v1.CourtRecord
+	(*PanelBudget)(nil),           // 25: streamjury.v1.PanelBudget
+	(*AuditPool)(nil),             // 26: streamjury.v1.AuditPool
+	(*SponsorAuditAccount)(nil),   // 27: streamjury.v1.SponsorAuditAccount
+	(*ChargeAuditBudget)(nil),     // 28: streamjury.v1.ChargeAuditBudget
+	(*AuditAllowance)(nil),        // 29: streamjury.v1.AuditAllowance
+	(*AuditSpending)(nil),         // 30: streamjury.v1.AuditSpending
+	(*Membership)(nil),            // 31: streamjury.v1.Membership
+	(*WithholdPay)(nil),           // 32: streamjury.v1.WithholdPay
+	(*WithholdingClaim)(nil),      // 33: streamjury.v1.WithholdingClaim
+	(*OutagePart)(nil),            // 34: streamjury.v1.OutagePart
+	(*EpochOutage)(nil),           // 35: streamjury.v1.EpochOutage
+	(*PayDeduction)(nil),          // 36: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 37: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 38: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 39: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 40: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 41: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 42: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 43: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 44: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
-	11, // 1: streamjury.v1.FlagRelay.samples:type_name -> streamjury.v1.SampleSummary
+	12, // 1: streamjury.v1.FlagRelay.samples:type_name -> streamjury.v1.SampleSummary
 	0,  // 2: streamjury.v1.SentinelRecord.charge:type_name -> streamjury.v1.Charge
-	11, // 3: streamjury.v1.SentinelRecord.samples:type_name -> streamjury.v1.SampleSummary
-	13, // 4: streamjury.v1.SampleSummary.downtime:type_name -> streamjury.v1.DowntimePeriod
-	12, // 5: streamjury.v1.SampleSummary.hint:type_name -> streamjury.v1.SamplingHint
-	1,  // 6: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
-	11, // 7: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
-	3,  // 8: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
-	16, // 9: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
-	4,  // 10: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
-	2,  // 11: streamjury.v1.Panel.task:type_name -> streamjury.v1.PanelTask
-	18, // 12: streamjury.v1.Panel.record:type_name -> streamjury.v1.SentinelEvidence
-	13, // 13: streamjury.v1.Panel.downtime:type_name -> streamjury.v1.DowntimePeriod
-	14, // 14: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
-	9,  // 15: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
-	10, // 16: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
-	0,  // 17: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
-	5,  // 18: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
-	17, // 19: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
-	18, // 20: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
-	15, // 21: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
-	6,  // 22: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
-	21, // 23: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
-	3,  // 24: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
-	13, // 25: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
-	6,  // 26: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
-	12, // 27: streamjury.v1.Case.sampling_hint:type_name -> streamjury.v1.SamplingHint
-	20, // 28: streamjury.v1.Case.contingent_seat_fees:type_name -> streamjury.v1.OwedSeatFee
-	19, // 29: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	30, // 30: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
-	23, // 31: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	29, // 32: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
-	24, // 33: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
-	20, // 34: streamjury.v1.CourtSnapshot.owed_seat_fees:type_name -> streamjury.v1.OwedSeatFee
-	13, // 35: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
-	25, // 36: streamjury.v1.PanelBudget.pool:type_name -> streamjury.v1.AuditPool
-	26, // 37: streamjury.v1.AuditPool.sponsors:type_name -> streamjury.v1.SponsorAuditAccount
-	7,  // 38: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
-	32, // 39: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	33, // 40: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
-	33, // 41: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
-	7,  // 42: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	32, // 43: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	37, // 44: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	35, // 45: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	36, // 46: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	35, // 47: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	41, // 48: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
-	13, // 49: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	13, // 50: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
-	42, // 51: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	35, // 52: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
-	32, // 53: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	32, // 54: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	43, // 55: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	34, // 56: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	12, // 3: streamjury.v1.SentinelRecord.samples:type_name -> streamjury.v1.SampleSummary
+	11, // 4: streamjury.v1.SentinelRecord.stratum:type_name -> streamjury.v1.Stratum
+	14, // 5: streamjury.v1.SampleSummary.downtime:type_name -> streamjury.v1.DowntimePeriod
+	13, // 6: streamjury.v1.SampleSummary.hint:type_name -> streamjury.v1.SamplingHint
+	1,  // 7: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
+	12, // 8: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
+	3,  // 9: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
+	17, // 10: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
+	4,  // 11: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
+	2,  // 12: streamjury.v1.Panel.task:type_name -> streamjury.v1.PanelTask
+	19, // 13: streamjury.v1.Panel.record:type_name -> streamjury.v1.SentinelEvidence
+	14, // 14: streamjury.v1.Panel.downtime:type_name -> streamjury.v1.DowntimePeriod
+	15, // 15: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
+	9,  // 16: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
+	10, // 17: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
+	0,  // 18: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
+	5,  // 19: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
+	18, // 20: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
+	19, // 21: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
+	16, // 22: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
+	6,  // 23: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
+	22, // 24: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
+	3,  // 25: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
+	14, // 26: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
+	6,  // 27: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
+	13, // 28: streamjury.v1.Case.sampling_hint:type_name -> streamjury.v1.SamplingHint
+	21, // 29: streamjury.v1.Case.contingent_seat_fees:type_name -> streamjury.v1.OwedSeatFee
+	20, // 30: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
+	31, // 31: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	24, // 32: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
+	30, // 33: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	25, // 34: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
+	21, // 35: streamjury.v1.CourtSnapshot.owed_seat_fees:type_name -> streamjury.v1.OwedSeatFee
+	14, // 36: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
+	26, // 37: streamjury.v1.PanelBudget.pool:type_name -> streamjury.v1.AuditPool
+	27, // 38: streamjury.v1.AuditPool.sponsors:type_name -> streamjury.v1.SponsorAuditAccount
+	7,  // 39: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	33, // 40: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	34, // 41: streamjury.v1.WithholdingClaim.outage_parts:type_name -> streamjury.v1.OutagePart
+	34, // 42: streamjury.v1.EpochOutage.parts:type_name -> streamjury.v1.OutagePart
+	7,  // 43: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	33, // 44: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	38, // 45: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	36, // 46: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	37, // 47: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	36, // 48: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	42, // 49: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	14, // 50: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	14, // 51: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
+	43, // 52: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	36, // 53: streamjury.v1.EpochPay.pending_deductions:type_name -> streamjury.v1.PayDeduction
+	33, // 54: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	33, // 55: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	44, // 56: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	35, // 57: streamjury.v1.SponsorPay.receipt_outages:type_name -> streamjury.v1.EpochOutage
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -4338,7 +4430,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2055,9 +2055,11 @@ type AuditTarget struct {
 	// True while the relay is absent in a shared outage. It is unpaid and its downtime is excused, so a sample proves nothing.
 	IsExcused bool `protobuf:"varint,90,opt,name=is_excused,json=isExcused,proto3" json:"is_excused,omitempty"`
 	// A jury examines the relay, or is due to.
-	HasJury       bool `protobuf:"varint,80,opt,name=has_jury,json=hasJury,proto3" json:"has_jury,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasJury bool `protobuf:"varint,80,opt,name=has_jury,json=hasJury,proto3" json:"has_jury,omitempty"`
+	// A third of the seats of one of the open case's juries have seen a fault in their own samples.
+	IsSeenByJurors bool `protobuf:"varint,120,opt,name=is_seen_by_jurors,json=isSeenByJurors,proto3" json:"is_seen_by_jurors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditTarget) Reset() {
@@ -2114,6 +2116,13 @@ func (x *AuditTarget) GetIsExcused() bool {
 func (x *AuditTarget) GetHasJury() bool {
 	if x != nil {
 		return x.HasJury
+	}
+	return false
+}
+
+func (x *AuditTarget) GetIsSeenByJurors() bool {
+	if x != nil {
+		return x.IsSeenByJurors
 	}
 	return false
 }
@@ -3227,13 +3236,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"run_status\x18? \x01(\v2\x18.streamjury.v1.RunStatusR\trunStatus\":\n" +
 	"\tKeyChange\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb1\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xdc\x01\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\x12\x1d\n" +
 	"\n" +
 	"is_excused\x18Z \x01(\bR\tisExcused\x12\x19\n" +
-	"\bhas_jury\x18P \x01(\bR\ahasJury\"\xd7\x03\n" +
+	"\bhas_jury\x18P \x01(\bR\ahasJury\x12)\n" +
+	"\x11is_seen_by_jurors\x18x \x01(\bR\x0eisSeenByJurors\"\xd7\x03\n" +
 	"\vAuditStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +

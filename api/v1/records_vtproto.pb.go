@@ -589,6 +589,7 @@ func (m *AuditTarget) CloneVT() *AuditTarget {
 	r.Relay = m.Relay.CloneVT()
 	r.IsExcused = m.IsExcused
 	r.HasJury = m.HasJury
+	r.IsSeenByJurors = m.IsSeenByJurors
 	if rhs := m.Streams; rhs != nil {
 		tmpContainer := make([]*AuditStream, len(rhs))
 		for k, v := range rhs {
@@ -1714,6 +1715,9 @@ func (this *AuditTarget) EqualVT(that *AuditTarget) bool {
 		return false
 	}
 	if this.IsExcused != that.IsExcused {
+		return false
+	}
+	if this.IsSeenByJurors != that.IsSeenByJurors {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3774,6 +3778,18 @@ func (m *AuditTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSeenByJurors {
+		i--
+		if m.IsSeenByJurors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsExcused {
 		i--
 		if m.IsExcused {
@@ -5301,6 +5317,9 @@ func (m *AuditTarget) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsExcused {
+		n += 3
+	}
+	if m.IsSeenByJurors {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10398,6 +10417,26 @@ func (m *AuditTarget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExcused = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSeenByJurors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSeenByJurors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

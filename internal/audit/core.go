@@ -2,9 +2,9 @@
 // sponsor's Sentinel. It reads no clock and opens no socket. Package auditnode executes its actions on a real network,
 // and the trials execute them in virtual time.
 //
-// The three share one suspicion score (suspicion.go), one sampler (sampler.go, sample.go), one e-process (evidence.go)
+// The three share one sampler (sampler.go, sample.go), one e-process (evidence.go)
 // and one budget (budget.go). They differ in the parameters of policy.go, and in what they submit to the ledger. A juror
-// has one type for each task of a panel: juror_screening.go, juror_jury.go and juror_record.go.
+// has one type for each task of a panel: juror_screening.go, juror_jury.go and juror_record.go. A sentinel selects its suspects in search.go.
 //
 // A driver runs one loop for each Core. It calls Step with each Event, and with Tick at GetWakeTime, and executes the
 // returned actions concurrently. All times are network time and never decrease.

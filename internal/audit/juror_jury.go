@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
@@ -50,6 +51,9 @@ func newJuryTask(now time.Time, held *seat) *juryTask {
 	if t.focus.sampler = &t.samplers[freshSampler]; hint.GetIsAged() {
 		t.focus.sampler = &t.samplers[agedSampler]
 	}
+	if !hint.IsMostlyDown {
+		t.stratumTest.stratum = court.GetPathFaultRecord(held.record).GetStratum()
+	}
 	t.focus.sampler.setHint(hint, epochLength)
 	t.focus.messagesPerEpoch = t.budget.capacity
 	t.voteAt = t.countsUntil
@@ -65,6 +69,7 @@ func (t *juryTask) handleEvent(now time.Time, event Event) {
 	case verifiedSample:
 		if !event.isProgress {
 			t.count.addSample(event.Sample, 1-t.juror.config.Random.Float64())
+			t.stratumTest.addSample(event.Sample)
 		}
 	}
 	t.survey.handleEvent(now, t.seat, event)
@@ -77,6 +82,7 @@ func (t *juryTask) startCount() {
 		current = &t.samplers[freshSampler]
 		t.fitSmallBudget(t.logThreshold, t.juror.config.EpochLength)
 	}
+	t.stratumTest.startTest(current)
 	observedCount := t.budget.capacity / current.meanCost.messages
 	if !current.hint.GetIsTotal() {
 		observedCount *= 2

@@ -9,7 +9,8 @@ Known issue (Honest relays): Many idle tickets can get a relay ejected whose all
 
 **Symptom.** Three in ten of 100 relays lose 1% of their real deliveries, all on streams with ten subscribers. Billed
 accounts take tickets at every position of the honest relays, and never subscribe. In four seeds, 5 to 11 honest relays
-were ejected with half as many such accounts as real ones, 0 to 3 with 15%, and none without them.
+were ejected with half as many such accounts as real ones, 0 to 3 with 15%, and none without them. With the [sequential search](../sequential-search.md) the sentinel spreads its budget
+over so many such relays that it completes no proof, so the test has one in ten.
 
 **Cause.** The audit weighs a stream by its tickets, so the lossy streams become far more than 1% of the weight.
 

@@ -142,6 +142,9 @@ func (c *Court) GetAuditAllowance(sponsorID protocol.SponsorID) *apiv1.AuditAllo
 	// Half of the window's balance slows a sentinel while the bucket is still full. It would otherwise spend three epochs' share in two.
 	account, reserve := current.getAccount(), int64(current.convertToMessages(current.getFollowUpReserve()))
 	unreserved := min(current.getBalance()-reserve, (account.GetWindowBalance(pool.Capacity)-reserve)/2)
+	if c.rulesVersion >= 5 {
+		unreserved = max(unreserved, current.getSponsorFloor())
+	}
 	return &apiv1.AuditAllowance{Capacity: capacity, Balance: min(balance, current.getSponsorPart(sponsorID, unreserved))}
 }
 
@@ -185,12 +188,9 @@ func (c *rules4) reserveMessages(panel *apiv1.Panel, count uint64) {
 // is charged the upper quartile.
 func (c *rules4) settleReservation(ended *apiv1.Panel) {
 	seatBudget := uint64(ended.SeatMessageBudget)
-	var claims []uint64
-	for _, vote := range ended.Votes {
-		claims = append(claims, slices.Repeat([]uint64{c.getSeatClaim(ended, vote)}, int(vote.SeatCount))...)
-	}
+	claims := c.listSeatClaims(ended)
 	missingClaim, maxClaim := seatBudget, seatBudget
-	if slices.Sort(claims); len(claims) > 0 {
+	if len(claims) > 0 {
 		missingClaim = claims[len(claims)*3/4]
 	}
 	if len(claims) > len(ended.Seats)/2 {

@@ -51,6 +51,26 @@ func ListParticipants(record *apiv1.Case) []protocol.RelayID {
 // HasJury reports whether the case's current panel is a jury. record may be nil.
 func HasJury(record *apiv1.Case) bool { return isJury(GetCurrentPanel(record)) }
 
+// IsSeenByJurors reports whether a sampling jury of the case has more adverse seats than colluders usually hold. record may be nil.
+func IsSeenByJurors(record *apiv1.Case) bool {
+	return slices.ContainsFunc(record.GetPanels(), func(panel *apiv1.Panel) bool {
+		return isJury(panel) && panel.Task == taskSample && CountVotes(panel).countAdverse() >= JurySize/3
+	})
+}
+
+// GetPathFaultRecord returns the accusation of path faults that guides the case's juries. It returns nil unless exactly one sponsor has
+// filed one, so that no sponsor can divert the jury of another. record may be nil.
+func GetPathFaultRecord(record *apiv1.Case) (found *apiv1.SentinelRecord) {
+	for _, evidence := range record.GetSentinelEvidence() {
+		if evidence.Record.HasPathFaults && found != nil {
+			return nil
+		} else if evidence.Record.HasPathFaults {
+			found = evidence.Record
+		}
+	}
+	return found
+}
+
 // IsEjection reports whether verdict removes the accused from the network.
 func IsEjection(verdict apiv1.Verdict) bool {
 	return verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED

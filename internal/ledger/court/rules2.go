@@ -99,6 +99,8 @@ func (c *rules2) checkRecord(record *apiv1.SentinelRecord, isAddition bool) erro
 		return transaction.Reject(transaction.Malformed, "has_path_faults is set with charge %v, expected CHARGE_UNAVAILABLE", record.Charge)
 	case !record.HasPathFaults && record.Samples.LogEvidenceMillis < rules.RecordLogEvidenceMillis:
 		return transaction.Reject(transaction.Malformed, "log_evidence_millis is %d, expected at least %d", record.Samples.LogEvidenceMillis, rules.RecordLogEvidenceMillis)
+	case len(record.Stratum.GetClearedStreamIds()) > rules.MaxClearedStreams:
+		return transaction.Reject(transaction.Malformed, "stratum has %d cleared_stream_ids, expected at most %d", len(record.Stratum.ClearedStreamIds), rules.MaxClearedStreams)
 	case isAddition && sameKindCount >= maxSentinelRecordsPerCase:
 		return rejectRecordCount(record.AccusedId)
 	}

@@ -14,9 +14,8 @@ const (
 	maxJuryPercent = 60
 	// maxCountingSeatMessages buys about twelve misses. More would hardly shorten a jury.
 	maxCountingSeatMessages = 1500
-	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave, and rules5SentinelReserve its successor.
-	sentinelReserve       = wholeBucket / 3
-	rules5SentinelReserve = wholeBucket * 45 / 100
+	// sentinelReserve is the part of the pool that first juries on sentinels' accusations leave, unless they need a commitment.
+	sentinelReserve = wholeBucket / 3
 	// prepaidPercent of its budget is what a counting jury reserves at its draw, and about what it spends on a dropper.
 	prepaidPercent = 30
 	// instalmentsPerEpoch is the number of parts in which it reserves the rest.
@@ -104,7 +103,7 @@ func (c *rules4) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 		isDue := c.now.Sub(protocol.Timestamp(GetCurrentPanel(waiting).GetDrawnAtMs())) >= c.epochLength/8
 		return request, request.isCounting && isDue && IsSupported(waiting) && !c.overlapsSharedOutage(waiting)
 	}
-	return request, accused.Service == ServiceActive && c.getCountingStartMs(waiting) >= waiting.FollowUpAtMs && !awaitsRecord(waiting)
+	return request, accused.Service == ServiceActive && c.getCountingStartMs(waiting) >= waiting.FollowUpAtMs && !awaitsRecord(waiting) && !c.wouldDelayFollowUp(waiting)
 }
 
 // getCountingSeatMessages pays for as many misses of any kind as of brief samples, if the pool is large enough. While few cases
@@ -119,10 +118,11 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 	hint, seatCount := waiting.SamplingHint, uint64(c.parameters.JurySize)
 	// Each case's two juries spend about two thirds of one budget. The pool may be a third empty before that lowers the budget.
 	fairShare := min(c.getCapacity(), c.convertToMessages(c.getAvailable(c.getFollowUpReserve()))*3/2) * 3 / 2 / seatCount / max(1, caseCount)
-	if c.rulesVersion >= 5 { // All cases get half of the pool, because a wave's first cases precede the others.
-		fairShare /= 2
+	count := min(max(rules.CountingSeatMessages, fairShare), maxCountingSeatMessages)
+	if c.rulesVersion >= 5 {
+		count = c.getSharedSeatMessages(waiting, caseCount)
 	}
-	count := c.scaleSeatMessages(waiting, min(max(rules.CountingSeatMessages, fairShare), maxCountingSeatMessages))
+	count = c.scaleSeatMessages(waiting, count)
 	switch {
 	case hint.GetIsMostlyDown(): // Each of its periods fails enough samples.
 		count = c.scaleSeatMessages(waiting, rules.CountingSeatMessages)
@@ -132,6 +132,9 @@ func (c *rules4) getCountingSeatMessages(waiting *apiv1.Case) uint64 {
 		count = count * 8 / 5
 	}
 	if waiting.FollowUpAtMs != 0 && !c.precedesWindow(waiting) { // A jury that outlasts the window wastes the earlier ones.
+		if confirming := getLastConfirmingJury(waiting); c.rulesVersion >= 5 && confirming != nil && !hint.GetIsMostlyDown() {
+			count = c.fitSeatMessages(waiting, confirming, count)
+		}
 		for _, panel := range waiting.Panels {
 			count = max(count, uint64(panel.SeatMessageBudget))
 		}
@@ -225,7 +228,7 @@ func (c *rules4) admitCases() {
 			cmp.Compare(first.countRepeatedSuspicions(), second.countRepeatedSuspicions()),
 			cmp.Compare(min(first.seatMessages, rules.CountingSeatMessages/2), min(second.seatMessages, rules.CountingSeatMessages/2)),
 			cmp.Compare(first.waiting.RedrawCount, second.waiting.RedrawCount),
-			cmp.Compare(first.waiting.QueuedRound, second.waiting.QueuedRound), compareCaseIDs(first.waiting, second.waiting))
+			cmp.Compare(c.getAdmissionRound(first), c.getAdmissionRound(second)), compareCaseIDs(first.waiting, second.waiting))
 	})
 	isBlocked, followUpReserve := map[apiv1.AdmissionClass]bool{}, c.getFollowUpReserve()
 	isBackedWaiting := !isRunning[classBacked] && len(c.flagQueue) > 0 && c.requestSampling(c.flagQueue.getFirst().waiting).class == classBacked
@@ -238,9 +241,9 @@ func (c *rules4) admitCases() {
 		if request.class == classSuspected && request.seatMessages > rules.LeastCountingSeatMessages {
 			// A sentinel's proof of skips costs a fifth of two juries. A relay with a recent case first waits for a surplus. That
 			// wait has a limit, because its cartel can open such a case.
-			reserve = min(wholeBucket, followUpReserve+c.getSentinelReserve())
+			reserve = min(wholeBucket, followUpReserve+sentinelReserve)
 			if request.countRepeatedSuspicions() > 0 && uint64(c.sealedRound) < request.waiting.QueuedRound+c.countRounds(c.epochLength/4) {
-				reserve = min(wholeBucket, reserve+c.getSentinelReserve())
+				reserve = min(wholeBucket, reserve+sentinelReserve)
 			}
 		}
 		if request.class == classReview && c.isMostlyWatched() {
@@ -250,7 +253,7 @@ func (c *rules4) admitCases() {
 		if request.class == classConfirmed {
 			request.pendingCaseCount = screeningCount
 		}
-		if c.precedesWindow(request.waiting) { // It blocks no other.
+		if c.precedesWindow(request.waiting) || c.needsCommitment(request) && request.kind == followUpJury { // It blocks no other.
 			c.admitRequest(request, reserve)
 			continue
 		}
@@ -315,7 +318,11 @@ func (c *rules4) admitRequest(request panelRequest, reserve uint64) bool {
 func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 	waiting, available := request.waiting, c.getAvailable(reserve)
 	cost := min(wholeBucket/2, c.convertToBillionths(c.getPrepaidMessages(request, request.seatMessages)))
-	if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages || c.precedesWindow(waiting) && c.getFollowUpWindow(waiting).GetLength() >= c.epochLength/4) {
+	if c.needsCommitment(request) {
+		if !c.canCommit(request) {
+			return false
+		}
+	} else if cost > available && (request.class != classConfirmed || request.seatMessages > rules.LeastCountingSeatMessages || c.precedesWindow(waiting) && c.getFollowUpWindow(waiting).GetLength() >= c.epochLength/4) {
 		return false
 	}
 	waiting.NextPanelKind, waiting.SamplingHint = request.kind, cmp.Or(waiting.SamplingHint, &apiv1.SamplingHint{IsTotal: true})
@@ -327,6 +334,9 @@ func (c *rules4) admitCountingJury(request panelRequest, reserve uint64) bool {
 // getFollowUpReserve returns the billionths of the balance that follow-up juries need. The bucket refills before most are due, but
 // the window of P4 must hold one for each case that has had a counting jury.
 func (c *rules4) getFollowUpReserve() uint64 {
+	if c.rulesVersion >= 5 {
+		return c.convertToBillionths(uint64(c.getBalance() - c.getFreeBalance(c.sumCommitments())))
+	}
 	var allCount, dueCount int64
 	for _, active := range c.activeCases {
 		panel := GetCurrentPanel(active)
@@ -339,11 +349,7 @@ func (c *rules4) getFollowUpReserve() uint64 {
 			allCount, dueCount = allCount+count*2/3, dueCount+count/3
 		}
 		if !isLive || panel.Kind != followUpJury {
-			followUpCount := count * 4 / 3
-			if c.rulesVersion >= 5 { // A follow-up may be slower, and reports use the pool meanwhile.
-				followUpCount = 2 * count
-			}
-			allCount += max(followUpCount, int64(panel.ReservedMessages))
+			allCount += max(count*4/3, int64(panel.ReservedMessages))
 		}
 		if active.NextPanelKind == followUpJury && active.FollowUpAtMs < int64(c.now.Add(c.epochLength/4)) {
 			dueCount += count
@@ -351,11 +357,4 @@ func (c *rules4) getFollowUpReserve() uint64 {
 	}
 	account := c.getAccount()
 	return c.convertToBillionths(uint64(max(dueCount, c.getBalance()-account.GetWindowBalance(c.budget.Pool.Capacity)+allCount)))
-}
-
-func (c *rules4) getSentinelReserve() uint64 {
-	if c.rulesVersion < 5 {
-		return sentinelReserve
-	}
-	return rules5SentinelReserve
 }

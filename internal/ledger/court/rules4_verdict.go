@@ -156,10 +156,14 @@ func (c *rules4) endFollowUp(openCase *apiv1.Case, panel *apiv1.Panel) {
 // window, unless an earlier jury should lengthen it: the window is too short for a jury like this one, or a total loss may recur after it.
 func (c *rules4) scheduleFollowUp(openCase *apiv1.Case, panel *apiv1.Panel, confirmed *apiv1.DowntimePeriod) int64 {
 	window := c.getFollowUpWindow(openCase)
+	isTooShort := window.IsTooShortFor(confirmed.EndedAtMs-panel.CountsFromMs, c.epochLength)
+	if c.rulesVersion >= 5 && panel == getLastConfirmingJury(openCase) && !openCase.SamplingHint.GetIsMostlyDown() {
+		isTooShort = c.needsLongerWindow(openCase, panel) || window.IsTooShortFor(0, c.epochLength)
+	}
 	switch {
 	case panel.Task == taskConfirmRecord: // A record does not postpone a follow-up that is due.
 		return cmp.Or(openCase.FollowUpAtMs, window.FromMs)
-	case window.IsTooShortFor(confirmed.EndedAtMs-panel.CountsFromMs, c.epochLength), panel.Kind != followUpJury && openCase.SamplingHint.GetIsMostlyDown():
+	case isTooShort, panel.Kind != followUpJury && openCase.SamplingHint.GetIsMostlyDown():
 		return min(window.FromMs, confirmed.StartedAtMs+c.epochLength.Milliseconds()/2)
 	}
 	return window.FromMs

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +45,8 @@ type courtNetwork struct {
 	// unreachableControlCount is what each juror finds among its control relays.
 	unreachableControlCount uint32
 	hasNoTraffic            bool
+	// messagesPerEpoch replaces the default rate of the stream, unless it is 0.
+	messagesPerEpoch uint64
 }
 
 func newCourtNetwork(t require.TestingT, rulesVersion uint32) *courtNetwork {
@@ -100,7 +103,7 @@ func requireCourtFixedByRules3(t *testing.T, isCorrect func(t *testing.T, n *cou
 }
 
 func (n *courtNetwork) reportTraffic() {
-	messagesPerEpoch := uint64(60_000)
+	messagesPerEpoch := cmp.Or(n.messagesPerEpoch, 60_000)
 	if n.hasNoTraffic {
 		messagesPerEpoch = 0
 	}

@@ -273,7 +273,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 		return nil
 	}
 	target := &apiv1.AuditTarget{Relay: found.endpoint.CloneVT(), Streams: make([]*apiv1.AuditStream, len(found.assignments)), IsExcused: found.Record.Absent && s.isSharedOutage()}
-	target.HasJury = court.HasJury(s.getOpenCase(found))
+	target.HasJury, target.IsSeenByJurors = court.HasJury(s.getOpenCase(found)), court.IsSeenByJurors(s.getOpenCase(found))
 	for index, assigned := range found.assignments {
 		audited := lookUp(s.streams, assigned.streamID)
 		record, owner := audited.Record, lookUp(s.sponsors, audited.Record.SponsorId)

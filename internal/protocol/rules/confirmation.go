@@ -22,6 +22,8 @@ const (
 	LeastCountingSeatMessages = 48
 	// ConfirmationEpochs is the time for which a confirmation counts. It covers two consecutive outages.
 	ConfirmationEpochs = WindowEpochs + 1
+	// MaxClearedStreams bounds the stream IDs in a stratum, from rules 5 on.
+	MaxClearedStreams = 64
 	// MinSharedOutageRelays keeps one large relay and one dropper from excusing each other in a small network.
 	MinSharedOutageRelays = 3
 )

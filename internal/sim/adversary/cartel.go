@@ -153,3 +153,6 @@ func (m *Member) ShouldRefuseRepair() bool { return m.config.FramesPeers }
 // GetFalseReportInterval returns how often a lying subscriber reports a loss that did not occur. It reports every
 // relay that the cartel does not protect, denies every delivery in its receipts, and never reports a protected one.
 func GetFalseReportInterval(epochLength time.Duration) time.Duration { return epochLength / 10 }
+
+// AllegesFalseOutage reports whether a false report alleges an outage, and not skips. uniform is a random number in [0, 1).
+func AllegesFalseOutage(uniform float64) bool { return uniform < 0.25 }

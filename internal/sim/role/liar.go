@@ -110,7 +110,7 @@ func (l *liar) answerProbes(connection *relayclient.Connection, primary adversar
 // accusePrimary uses each right that the grant gives.
 func (l *liar) accusePrimary(ctx context.Context, relayID uint32) {
 	if l.grant.ReportRight != nil {
-		report := &apiv1.Receipt{RelayId: relayID, MissedCount: claimedBatchCount, Unavailable: rand.IntN(4) == 0}
+		report := &apiv1.Receipt{RelayId: relayID, MissedCount: claimedBatchCount, Unavailable: adversary.AllegesFalseOutage(rand.Float64())}
 		if l.sendLossReport(ctx, l.signReceipt(report)) == nil {
 			l.env.recorder.AddToCounter(record.CounterFalseReports, 1)
 		}

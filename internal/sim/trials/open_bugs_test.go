@@ -230,6 +230,7 @@ func TestOpenBugs(t *testing.T) {
 		}, checkDropperPay, "the remaining droppers kept"},
 		{"idle-tickets-eject-honest-relay", func(config *world.Config) {
 			setLossOnSmallStreams(config)
+			config.Scenario.Relays.LossyFraction = 0.1 // The budget could not complete the proofs against more.
 			addBilledLiars(config.Scenario, 0.5, 60)
 		}, checkHonestMembership, "honest relays were ejected"},
 		{"path-fault-droppers-stay", func(config *world.Config) {

@@ -38,7 +38,7 @@ func (w *world) startFalseReports() {
 		var report func()
 		report = func() {
 			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.renewIfDue(framed, sender).mayReport {
-				w.sendReport(framed, sender, subscribercore.Service{}, isLiar)
+				w.sendReport(framed, sender, subscribercore.Service{IsUnavailable: isLiar && adversary.AllegesFalseOutage(w.random.Float64())}, isLiar)
 				w.scheduleAfter(interval, report)
 			} else {
 				w.scheduleAfter(max(interval, w.epochLength), report)

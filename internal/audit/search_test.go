@@ -2,6 +2,7 @@ package audit
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *reportedSentinel) sendReports(relay protocol.RelayID, count int, interv
 	for range count {
 		s.now, s.keyCount = s.now.Add(interval), s.keyCount+1
 		report := newTestReport(uint32(relay), s.keyCount)
-		report.Unavailable = isOutage
+		report.Ticket.StreamId, report.Unavailable = 1, isOutage
 		s.Step(s.now, LossReported{Receipt: report})
 		s.Step(s.now, TargetFetched{Relay: relay, Target: &apiv1.AuditTarget{
 			Streams: []*apiv1.AuditStream{{StreamId: 1, SponsorId: 1, MessagesPerEpoch: 300, SubscriberCount: suspicionDeliveries / 300}},
@@ -61,14 +62,30 @@ func (s *reportedSentinel) addFreshSample(audited *suspect, isLost bool) {
 	audited.addSampleScore(sample)
 }
 
-func TestReportsStartRapidSamplesUnlessAllRelaysGetThem(t *testing.T) {
-	alone := newReportedSentinel()
-	require.Greater(t, alone.getRate(alone.sendReports(1, 6, time.Second, false), rapidSampler), convictionRate)
+func TestFewReportsOfSkipsStartRapidSamples(t *testing.T) {
+	s := newReportedSentinel()
+	require.Zero(t, s.getRate(s.sendReports(1, 2, time.Second, false), rapidSampler))
+	require.Greater(t, s.getRate(s.sendReports(1, 1, time.Second, false), rapidSampler), convictionRate)
+}
 
-	loaded := newReportedSentinel()
-	for index := range 6 * suspicionRelayCount {
-		audited := loaded.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, false)
-		require.Zero(t, loaded.getRate(audited, rapidSampler))
+// Liars can report every relay at once, with either allegation.
+func TestReportsOfAllRelaysStartOnlyTheTestsThatTheAccountsPay(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		s := newReportedSentinel()
+		for index := range 6 * suspicionRelayCount {
+			s.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, isOutage)
+		}
+		var messageCounts [len(windowClasses)]float64
+		for _, audited := range s.suspects {
+			for index, current := range audited.samplers {
+				if audited.tests[index].isRunning {
+					messageCounts[index] += refutingScore / deliveryScore / max(1, current.meanMessages) * current.meanCost.messages
+				}
+			}
+		}
+		require.Positive(t, slices.Max(messageCounts[:]))
+		require.Less(t, slices.Max(messageCounts[:]), accountShare*s.budget.capacity)
+		require.Positive(t, s.getRate(s.sendReports(1, 30, time.Second, isOutage), freshSampler), "the relay with the most reports still gets a test")
 	}
 }
 
@@ -80,38 +97,48 @@ func TestReportsOfARestartStartNoRapidSamples(t *testing.T) {
 	require.Less(t, s.getRate(audited, freshSampler), convictionRate)
 }
 
-func TestSingleOutageReportStartsASearchUnlessSuchReportsAreCommon(t *testing.T) {
+func TestServedSamplesEndATestAndRaiseTheNextThreshold(t *testing.T) {
 	s := newReportedSentinel()
-	require.Greater(t, s.getRate(s.sendReports(1, 1, time.Second, true), freshSampler), 300.0)
-	for relay := protocol.RelayID(2); relay < suspicionRelayCount; relay++ {
-		s.sendReports(relay, 1, time.Second, true)
+	audited := s.sendReports(1, 3, time.Second, true)
+	var testCount int
+	for ; s.getRate(audited, freshSampler) > 0; testCount++ {
+		require.Less(t, testCount, 3)
+		for sampleCount := 0; audited.tests[freshSampler].isRunning; sampleCount++ {
+			require.LessOrEqual(t, float64(sampleCount), refutingScore/deliveryScore)
+			s.addFreshSample(audited, false)
+		}
+		audited.updateRates(s.now, testEpochLength)
 	}
-	require.Less(t, s.getRate(s.sendReports(suspicionRelayCount, 1, time.Second, true), freshSampler), 50.0)
+	require.Positive(t, testCount)
+	require.Positive(t, s.getRate(s.sendReports(1, 3, time.Second, true), freshSampler), "further reports start a test again")
 }
 
 func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	s := newReportedSentinel()
-	reported, failing := s.sendReports(1, 150, 200*time.Millisecond, true), s.sendReports(2, 1, time.Second, false)
+	s.budget.spendMessages(s.budget.getBalance() - 5000)
+	reported, failing := s.sendReports(1, 4, time.Second, true), s.sendReports(2, 1, time.Second, false)
 	for range 4 {
 		s.addFreshSample(failing, true)
 	}
-	s.budget.spendMessages(s.budget.getBalance() - 5000)
-	require.Greater(t, s.getRate(failing, freshSampler), 10*s.getRate(reported, freshSampler))
+	require.Zero(t, s.getRate(reported, freshSampler))
+	require.Positive(t, s.getRate(failing, freshSampler))
 }
 
 func TestCleanSamplesBetweenPeriodsOfLossDoNotEndAnAudit(t *testing.T) {
 	s := newReportedSentinel()
 	audited := s.sendReports(1, 1, time.Second, false)
 	for range 6 {
-		s.addFreshSample(audited, true)
+		for range 3 {
+			s.addFreshSample(audited, true)
+		}
 		for range 200 {
 			s.now = s.now.Add(time.Second)
 			s.addFreshSample(audited, false)
 		}
+		require.Greater(t, s.getRate(audited, freshSampler), convictionRate/2)
 	}
-	require.Zero(t, audited.scores[freshSampler])
-	require.Greater(t, s.getRate(audited, freshSampler), convictionRate/2)
 	s.now = s.now.Add(2 * testEpochLength)
+	s.addFreshSample(audited, false)
 	require.Less(t, s.getRate(audited, freshSampler), convictionRate/100)
 }
 
@@ -199,7 +226,7 @@ func TestOutageReportOfAMajorSubscriberStartsASearch(t *testing.T) {
 		sentinel.Step(sentinel.now, TargetFetched{Relay: 1, Target: &apiv1.AuditTarget{
 			Streams: []*apiv1.AuditStream{{StreamId: 1, SponsorId: 1, MessagesPerEpoch: 300, SubscriberCount: subscriberCount}},
 		}})
-		require.Equal(t, startsSearch, sentinel.suspects[1].scores[freshSampler].confined == maxSearchScore)
+		require.Equal(t, startsSearch, sentinel.suspects[1].tests[freshSampler].isRunning)
 	}
 }
 
@@ -228,16 +255,28 @@ func TestSentinelAllegesNoPathFaultsOfARelayThatMostlySkips(t *testing.T) {
 	}
 }
 
-func TestSkipsOfFewLargeSubscribersStartOneSearch(t *testing.T) {
+func TestSkipsOfOneLargeSubscriberStartATest(t *testing.T) {
 	s := newReportedSentinel()
-	require.Less(t, s.getRate(s.sendReports(1, 2, testEpochLength/5, false), freshSampler), 50.0)
+	require.Zero(t, s.getRate(s.sendReports(1, 2, testEpochLength/5, false), freshSampler))
 	audited := s.sendReports(2, 1, time.Second, false)
 	audited.deliveries /= 12 // Each of its subscribers now has 12% of them.
-	s.Step(s.now, LossReported{Receipt: newTestReport(2, 100)})
+	s.sendReports(2, 1, time.Second, false)
 	require.Greater(t, s.getRate(audited, freshSampler), 1000.0)
-	for range 100 {
-		s.addFreshSample(audited, false)
+}
+
+// A poor link loses as much on a WebSocket as on TLS, but there the loss is a path fault.
+func TestSkipOnAWebSocketScoresAsASkip(t *testing.T) {
+	var scores []float64
+	for _, class := range []faultClass{classRelay, classPath} {
+		s := newReportedSentinel()
+		audited := s.sendReports(1, 1, time.Second, false)
+		sample := &Sample{sampler: &audited.samplers[freshSampler], endedAt: s.now, delivered: newCost(9), timing: subscribercore.Timing{EpochLength: testEpochLength}}
+		if sample.loss[measureAnchored][class], sample.UseWebSocket = 1, class == classPath; class == classRelay {
+			sample.skipCount = 1
+		}
+		audited.addSampleScore(sample)
+		scores = append(scores, audited.tests[freshSampler].score)
 	}
-	s.Step(s.now, LossReported{Receipt: newTestReport(2, 101)})
-	require.Less(t, s.getRate(audited, freshSampler), 1000.0)
+	require.InDelta(t, scores[0], scores[1], 1e-9)
+	require.Less(t, scores[0], failureScore/2)
 }

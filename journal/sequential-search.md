@@ -1,0 +1,44 @@
+# The sentinel's search as sequential tests
+
+`T` is the epoch. Figures are virtual time at a tenth of full scale. Tuning used seeds 1 to 5.
+
+## Problem
+
+The trials' liars alleged only skips, while those of the real simulator allege an outage in a quarter of their reports. Both now draw that in `adversary.AllegesFalseOutage`.
+Reports raised a score, and the sampling rate was exponential in it, so outage reports of every relay bought samples of every relay. With the true liars, on seeds 1 to 3:
+
+| experiment | with their outcome | audit messages | the sentinel's messages on relays that it cannot convict |
+|---|---|---|---|
+| `liars` | 11 of 18 | 1.05% | 438,000 |
+| `full.toml` | 80 of 90 | 0.95% | 237,000 |
+| `path-faults-300-at-12` | 19 of 90 | 0.90% | 163,000 |
+
+Three epochs earn about 430,000. Two tests of the trials failed as well: a small network with billed liars spent 1.02%, and half of the droppers of old subscriptions stayed.
+
+## Decision
+
+[The search](../docs/audit.md#search) is one sequential probability ratio test for each kind of sample. Reports only start tests. A test ends at a fixed score, so clearing a relay has a fixed price, and each kind of test has
+an account, so all false reports together have one too. It changes only the exposure, from past observations, so the bound of P2 is untouched. It replaces the scores, their price and the background audits.
+
+| change, each on top of those above it | measure | before | after |
+|---|---|---|---|
+| Sequential tests | `liars`, of 18; audit messages | 11; 1.05% | 18; 0.90% |
+| | `full.toml`, of 90; unconvictable relays | 80; 237,000 | 81; 196,000 |
+| No fixed rate after a refusal, which the test already follows | `liars`, audit messages; `full.toml`, unconvictable relays | 0.90%; 196,000 | 0.82%; 202,000 |
+| A skip on `ws://` scores as a skip; a total outage gets 60 samples an epoch, and its end closes its test | `full.toml`, unconvictable relays (measured together, and with the juries of [jury-sizes](jury-sizes.md)) | 202,000 | 183,000 |
+| Three times the rate for long runs of skips | `per_connection_runs`: median accusation; messages on all droppers | 883 s; 64,000 | 621 s; 80,000 |
+
+The last changed no outcome (8 of 12), so the factor is 2.
+
+## What failed
+
+- **One account for all tests.** In the prototype `liars` took 569 s at the median.
+- **Accounts of 4% or 5%.** They save 10,000 messages in a wave, for 93 and 96 of 120 against 88 and 96. That is within the noise.
+- **A wrong guess: that the tests are as fast as the scores.** A dropper that starts while the liars file their first reports is not told from the other 600 relays, and finds the accounts empty. In `liars` one of them was first sampled after 1,000 s,
+  with 73% of the budget unspent. It was still ejected in time.
+
+## What is left
+
+- A relay whose few victims file no report is not tested. In `full.toml` one with `hot_streams` had a single report in 1,100 s. Testing every relay takes about 54,000 messages an epoch, a third of the pool.
+- Where 30 of 100 relays seem to skip at once, the sentinel starts a dozen proofs and completes none. The scores completed 5 to 11.
+- Relays with a poor link, a restart or a partition still take about 180,000 messages of `full.toml`.
