@@ -250,7 +250,7 @@ func TestServiceEvidenceSurvivesAPublisherCrash(t *testing.T) {
 }
 
 func TestServiceOfARelayOutlastsItsPosition(t *testing.T) {
-	n := startNetwork(t)
+	n := startNetworkWithEpochLength(t, 2*time.Hour) // A tick would take the ended period before the test does.
 	sender := n.openPublisher()
 	require.NoError(t, n.publishConfirmed(sender, "a"))
 	leavingID := sender.ListServingRelays(n.stream)[0]

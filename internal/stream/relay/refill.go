@@ -32,7 +32,7 @@ const (
 
 func (o refillOutcome) hasAnswered() bool { return o >= refillAnswered }
 
-// refillState shows whether a relay that started empty has caught up. Until then it is no witness of the stream's end.
+// refillState shows whether a relay that was new to the stream, or has returned to it, has caught up. Until then it is no witness of the stream's end.
 type refillState struct {
 	isComplete bool
 	// peers is nil once isComplete.
@@ -40,6 +40,13 @@ type refillState struct {
 	lastPeer uint32
 	// unprovenRun precedes the log's run, and ended before isComplete.
 	unprovenRun wire.RunID
+}
+
+// restartRefillLocked follows a return to the stream. Its peers and the ledger may have had runs meanwhile.
+func (st *stream) restartRefillLocked() {
+	st.refill, st.lastRunID, st.hasNoRun = refillState{}, 0, false
+	st.follower.cancelAll()
+	st.follower.dialCount, st.follower.attempts = 0, followAttempts{}
 }
 
 func (st *stream) countRefillPeersLocked(outcomes ...refillOutcome) (count int) {

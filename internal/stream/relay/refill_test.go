@@ -100,6 +100,23 @@ func TestRefilledRelayIsAWitnessOnlyOnceAMajorityOfWitnessesHasAnswered(t *testi
 	})
 }
 
+func TestRelayThatReturnsToAStreamRefills(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	former := f.startPublisher(0)
+	first := former.publishBatches(1)[0]
+	former.Close()
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.UnpublishedStreamCount == 1 })
+	f.servers[0].SetRoutes(nil)
+	publisher, _ := f.attachRun(1, former.run)
+	publisher.publishFrames(first)
+	publisher.publishBatches(1)
+	publisher.Close()
+
+	f.servers[0].SetRoutes([]*apiv1.StreamRoute{f.route})
+	f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 2 })
+}
+
 func TestRelayIsReadyOnceEachStreamHasItsLastValuesOrHasAskedInVain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 2)

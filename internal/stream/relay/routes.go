@@ -203,6 +203,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	if !st.unassignedAt.IsZero() {
 		st.hasHeardPublisher = st.hasHeardPublisher && !st.isClosed
 		st.log.MarkHeadOutdated()
+		st.restartRefillLocked()
 	}
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	updated.replacedKey, updated.replacedKeyExpiry = current.replacedKey, current.replacedKeyExpiry
