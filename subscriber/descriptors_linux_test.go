@@ -6,15 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/stream/subscribercore"
 )
 
-// The limit applies to the whole process, so this test is not parallel.
+// The limit applies to the whole process, so this test is not parallel, as one with a fixture would be.
 func TestBackupsLeaveDescriptorsFree(t *testing.T) {
-	f := newFixture(t)
+	subscription := newSubscription(NewClient(Config{}), Request{}, subscribercore.Mode{}, nil)
 	waitForSlot := func(isPrimary bool) error {
 		handshake, endHandshake := context.WithCancel(t.Context())
 		defer endHandshake()
-		return f.waitForDialSlot(t.Context(), handshake, &link{}, dialTarget{address: "relay", isPrimary: isPrimary})
+		return subscription.waitForDialSlot(t.Context(), handshake, &link{}, dialTarget{address: "relay", isPrimary: isPrimary})
 	}
 	require.NoError(t, waitForSlot(false))
 
