@@ -38,6 +38,8 @@ type modelRelay struct {
 	// handshakeDelay lengthens each dial. stalledAt, when set, is the last frame that the relay got from the publisher.
 	handshakeDelay time.Duration
 	stalledAt      *wire.Header
+	// queueTime, when set, is how long each dial waits in the driver's queue of handshakes.
+	queueTime time.Duration
 	// closure, when set, follows the backlog of each live feed, because the relay no longer carries the stream.
 	closure *LinkEvent
 	// isEmpty means that the relay has had no frame since its restart.
@@ -152,9 +154,10 @@ func (r *modelRelay) execute(action Action) {
 	}
 	switch action.Kind {
 	case ActionDial:
-		r.connection = &modelConnection{lastRequest: m.now.Add(5*oneWayDelay + r.handshakeDelay), isDead: r.isFrozen}
-		if m.reportsQueue {
-			r.sendEvent(r.connection, LinkEvent{Kind: LinkDequeued}, 0)
+		r.connection = &modelConnection{lastRequest: m.now.Add(5*oneWayDelay + r.handshakeDelay + r.queueTime), isDead: r.isFrozen}
+		if r.queueTime > 0 {
+			r.sendEvent(r.connection, LinkEvent{Kind: LinkQueued}, 0)
+			r.sendEvent(r.connection, LinkEvent{Kind: LinkDequeued}, r.queueTime)
 		}
 	case ActionClose:
 		r.connection.queue = r.connection.queue[:min(len(r.connection.queue), framesInFlight)]

@@ -74,8 +74,6 @@ type model struct {
 	// blocked holds the link events that arrive during a pause.
 	blocked  []func()
 	isPaused bool
-	// reportsQueue makes each dial pass a queue of handshakes, as those of a driver do.
-	reportsQueue bool
 	// isBudgetExhausted stands for other subscriptions that take every dial of the budget first.
 	isBudgetExhausted bool
 	// frameTime, when set, is how long each frame occupies a bottleneck that the connections share in turns.

@@ -26,6 +26,16 @@ var searchScenarios = map[string]func(*testing.T, *model){
 	"join_of_busy_relays_asks_only_a_majority_for_the_latest": func(t *testing.T, m *model) {
 		require.Equal(t, len(m.relays)/2+1, m.countDialsOfSlowJoin(StartLatest))
 	},
+	"join_keeps_its_turn_in_the_queue_of_dials": func(t *testing.T, m *model) {
+		const queueTime = 6 * DefaultConnectTimeout
+		for _, relay := range m.relays {
+			relay.queueTime = queueTime
+		}
+		m.subscribe(Config{})
+		m.advance(queueTime)
+		require.NotEmpty(t, m.listActions(ActionStart))
+		require.LessOrEqual(t, m.countDials(), len(m.relays))
+	},
 	"join_passes_a_frozen_primary": func(t *testing.T, m *model) {
 		freezeRelay(m.relays[0])
 		m.subscribe(Config{})

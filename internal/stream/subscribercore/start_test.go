@@ -232,7 +232,9 @@ func TestStartScenarios(t *testing.T) {
 			m.publishBatches(1, time.Second)
 			m.stopPublisher(true)
 			m.setBehaviors(m.relays[1:], behavior{isDown: true})
-			m.reportsQueue = true
+			for _, relay := range m.relays {
+				relay.queueTime = time.Millisecond
+			}
 			m.subscribe(Config{})
 			m.advance(secondAckTimeout + time.Second)
 			require.Len(t, m.listActions(ActionStart), 1)

@@ -144,13 +144,14 @@ func (s *Subscription) admitRotation(backup *relayState, since time.Time) bool {
 	return backup.hasEvidence || s.admitSuspicion(backup, since, len(s.relays)) != admissionRefused
 }
 
-// deferTimeout precedes a tick of the relay's link. It keeps a live link whose replacement the budget does not cover.
+// deferTimeout precedes a tick of the relay's link. It keeps a live link whose replacement the budget does not cover, and a dial in
+// the client's own queue, whose replacement would only join the end of that.
 func (s *Subscription) deferTimeout(relay *relayState) {
 	link := relay.link
-	if !link.isLive() || link.isQueued || !link.isAwaitingResponse() || !isDue(s.now, link.getTimeoutTime()) {
+	if !link.isLive() || !link.isAwaitingResponse() || !isDue(s.now, link.getTimeoutTime()) {
 		return
 	}
-	if waited := s.now.Sub(link.requestedAt); s.admitSuspicion(relay, link.requestedAt, 0) == admissionRefused {
+	if waited := s.now.Sub(link.requestedAt); link.isQueued || s.admitSuspicion(relay, link.requestedAt, 0) == admissionRefused {
 		link.congestedTimeout = waited + getAdmissionRetryDelay(waited)
 	} else if request := &s.feeds.backupRequest; relay == s.relays[0] {
 		request.redialedAt = GetEarliest(request.redialedAt, s.now)

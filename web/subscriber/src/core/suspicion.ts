@@ -128,11 +128,14 @@ export function admitRotation(core: Core, backup: RelayState, since: Time): bool
   return backup.hasEvidence || admitSuspicion(core, backup, since, core.relays.length) !== "refused";
 }
 
-/** Precedes a tick of the relay's link. It keeps a live link whose replacement the budget does not cover. */
+/**
+ * Precedes a tick of the relay's link. It keeps a live link whose replacement the budget does not cover, and a dial in the client's
+ * own queue, whose replacement would only join the end of that.
+ */
 export function deferTimeout(core: Core, relay: LinkedRelay): void {
   const { link } = relay;
-  if (!link.isLive || link.isQueued || !link.isAwaitingResponse || core.now < link.getTimeoutTime()) return;
+  if (!link.isLive || !link.isAwaitingResponse || core.now < link.getTimeoutTime()) return;
   const waited = core.now - link.requestedAt;
-  if (admitSuspicion(core, relay, link.requestedAt) === "refused") link.congestedTimeout = waited + getAdmissionRetryDelay(waited);
+  if (link.isQueued || admitSuspicion(core, relay, link.requestedAt) === "refused") link.congestedTimeout = waited + getAdmissionRetryDelay(waited);
   else if (relay === core.primary) openBackupRequest(core).redialedAt ??= core.now;
 }
