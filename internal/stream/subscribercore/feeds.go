@@ -174,7 +174,7 @@ func (s *Subscription) redialUnresponsivePrimary() {
 		}
 	case link == nil || s.isOverdue(link, link.requestedAt):
 		if link != nil && s.config.Budget.isHeardSince(s.getRelayKey(primary), link.requestedAt) {
-			s.config.Budget.chargeDial(s.now)
+			s.config.Budget.spendDial(s.now, 1) // A refusal would make the batches the primary's loss, so it is ignored.
 		}
 		s.closeLink(primary)
 		primary.redialAt, s.feeds.hasRedialedPrimary = s.now, true

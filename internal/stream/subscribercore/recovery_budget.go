@@ -66,9 +66,9 @@ func (b *RecoveryBudget) getCapacityLocked() int {
 	return (baseDialCount + b.subscriptionCount/2) * dialBytes
 }
 
-// chargeLocked credits a negative byteCount. The debt that charges create is at most the capacity.
+// chargeLocked credits a negative byteCount. A charge creates no debt beyond the capacity.
 func (b *RecoveryBudget) chargeLocked(byteCount int) {
-	b.spentBytes = max(min(b.spentBytes+byteCount, max(b.spentBytes, 2*b.getCapacityLocked())), 0)
+	b.spentBytes = max(min(b.spentBytes+byteCount, max(b.spentBytes, b.getCapacityLocked())), 0)
 }
 
 func (b *RecoveryBudget) refillLocked(now time.Time) {

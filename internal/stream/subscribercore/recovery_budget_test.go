@@ -131,3 +131,33 @@ func TestSharedBudgetVector(t *testing.T) {
 	c.core = c.devices[0].core
 	requireVector(t, "shared_budget_after_a_cut", c.model)
 }
+
+// A primary that could empty the budget could withhold the client's other streams.
+func TestPrimaryCannotEmptyTheBudget(t *testing.T) {
+	for name, misbehave := range map[string]func(*model){
+		"replayed frames": func(m *model) {
+			m.relays[0].sendLive(LinkEvent{Kind: LinkStatus, IsStalled: true})
+			m.setBehaviors(m.relays[1:], behavior{isDown: true})
+			for range 2000 {
+				m.relays[0].sendLive(LinkEvent{Kind: LinkFrame, Header: m.batches[0]})
+			}
+			m.advance(time.Second)
+		},
+		"timeouts beside a backup": func(m *model) {
+			freezeRelay(m.relays[0])
+			for range 150 {
+				m.core.config.Budget.recordFrame(m.now, m.core.getRelayKey(m.core.relays[0]), 0) // It answers on another link.
+				m.publishBatches(1, 400*time.Millisecond)
+				require.False(m.t, m.core.config.Budget.isEmpty(m.now))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 1, 5)
+			m.subscribe(Config{})
+			m.publishBatches(20, fastInterval)
+			misbehave(m)
+			require.False(t, m.core.config.Budget.isEmpty(m.now))
+		})
+	}
+}

@@ -41,9 +41,10 @@ func (s *Subscription) getRelayKey(relay *relayState) relayKey {
 	return relayKey{launchTime: s.route.LaunchTime, id: relay.id}
 }
 
-// recordActivity credits a first copy, and charges a duplicate unless a feed is current, which shows spare capacity.
-func (s *Subscription) recordActivity(relay *relayState, event LinkEvent, fault Fault, isFirstCopy bool) {
-	if fault != FaultNone {
+// recordActivity credits a first copy, and charges a duplicate unless a feed is current, which shows spare capacity. A replayed
+// frame costs nothing, or a relay could empty the budget.
+func (s *Subscription) recordActivity(relay *relayState, event LinkEvent, observation Observation, isFirstCopy bool) {
+	if fault := observation.Fault; fault != FaultNone {
 		isTimeout := event.Kind == LinkTick || fault == FaultSilence
 		relay.hasEvidence = !isTimeout && fault != FaultLate && relay.link.fault != FaultStall
 	}
@@ -53,7 +54,8 @@ func (s *Subscription) recordActivity(relay *relayState, event LinkEvent, fault 
 	costBytes := 0
 	if isFirstCopy {
 		costBytes = -(len(event.Frame) + packetBytes) / shareDivisor
-	} else if event.Kind == LinkFrame && event.Header.MessageCount > 0 && !s.config.HasLiveBackup && !slices.ContainsFunc(s.relays, (*relayState).hasCurrentFeed) {
+	} else if event.Kind == LinkFrame && observation.Delivered.Batches+observation.Late.Batches > 0 &&
+		!s.config.HasLiveBackup && !slices.ContainsFunc(s.relays, (*relayState).hasCurrentFeed) {
 		costBytes = len(event.Frame) + packetBytes
 	}
 	s.config.Budget.recordFrame(s.now, s.getRelayKey(relay), costBytes)
@@ -151,7 +153,11 @@ func (s *Subscription) deferTimeout(relay *relayState) {
 	if !link.isLive() || !link.isAwaitingResponse() || !isDue(s.now, link.getTimeoutTime()) {
 		return
 	}
-	if waited := s.now.Sub(link.requestedAt); link.isQueued || s.admitSuspicion(relay, link.requestedAt, 0) == admissionRefused {
+	searchLength := 0
+	if relay == s.relays[0] && s.findLiveBackup() != nil {
+		searchLength = 1 // The stream does not wait for this dial.
+	}
+	if waited := s.now.Sub(link.requestedAt); link.isQueued || s.admitSuspicion(relay, link.requestedAt, searchLength) == admissionRefused {
 		link.congestedTimeout = waited + getAdmissionRetryDelay(waited)
 	} else if request := &s.feeds.backupRequest; relay == s.relays[0] {
 		request.redialedAt = GetEarliest(request.redialedAt, s.now)

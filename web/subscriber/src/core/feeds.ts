@@ -154,7 +154,8 @@ function redialUnresponsivePrimary(core: Core): void {
     link.startPing(core.now);
     core.emitAction({ kind: ActionKind.Ping, relay: primary.id });
   } else if (!link || isOverdue(core, link, link.requestedAt)) {
-    if (link && core.config.budget.isHeardSince(getRelayKey(core, primary), link.requestedAt)) core.config.budget.chargeDial(core.now);
+    // A refusal would make the batches the primary's loss, so it is ignored.
+    if (link && core.config.budget.isHeardSince(getRelayKey(core, primary), link.requestedAt)) core.config.budget.spendDial(core.now, 1);
     closeLink(core, primary);
     primary.redialAt = core.now;
     feeds.hasRedialedPrimary = true;

@@ -73,7 +73,7 @@ export class Link {
   /** The end of the gaps that the relay declared above head. */
   private declaredUntil: Sequence = 0n;
   /** The feed's last signed frame, or the head proof if the feed started there. */
-  private latest = emptyHeader;
+  latest = emptyHeader;
   isAwaitingPong = false;
   private mayPing = false;
   private feedStartedAt = distantPast;

@@ -101,9 +101,9 @@ export class RecoveryBudget {
     return (baseDialCount + Math.trunc(this.subscriptionCount / 2)) * dialBytes;
   }
 
-  /** Credits a negative byteCount. The debt that charges create is at most the capacity. */
+  /** Credits a negative byteCount. A charge creates no debt beyond the capacity. */
   private chargeBytes(byteCount: number): void {
-    this.spentBytes = Math.max(Math.min(this.spentBytes + byteCount, Math.max(this.spentBytes, 2 * this.capacity)), 0);
+    this.spentBytes = Math.max(Math.min(this.spentBytes + byteCount, Math.max(this.spentBytes, this.capacity)), 0);
   }
 
   private refillBytes(now: Time): void {

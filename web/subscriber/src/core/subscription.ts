@@ -95,6 +95,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (!relay?.hasLink()) return;
   measureAnswer(core, relay, event);
   if (event.kind === LinkEventKind.Tick) deferTimeout(core, relay);
+  const previousFrame = relay.link.latest;
   const { fault, shouldPing } = relay.link.step(core.now, event);
   if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
   if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });
@@ -105,7 +106,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
-  recordActivity(core, relay, event, fault, isFirstCopy);
+  recordActivity(core, relay, event, fault, isFirstCopy, relay.link.latest === previousFrame);
   recordRepairProgress(core, relay, event, isFirstCopy);
   promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);

@@ -37,8 +37,8 @@ export function getRelayKey(core: Core, relay: RelayState): string {
   return `${core.route.launchTimeMs}/${relay.id}`;
 }
 
-/** Credits a first copy, and charges a duplicate unless a feed is current, which shows spare capacity. */
-export function recordActivity(core: Core, relay: LinkedRelay, event: LinkEvent, fault: Fault, isFirstCopy: boolean): void {
+/** Credits a first copy, and charges a duplicate unless a feed is current, which shows spare capacity. A replayed frame costs nothing. */
+export function recordActivity(core: Core, relay: LinkedRelay, event: LinkEvent, fault: Fault, isFirstCopy: boolean, isReplayed: boolean): void {
   if (fault !== Fault.None) {
     const isTimeout = event.kind === LinkEventKind.Tick || fault === Fault.Silence;
     relay.hasEvidence = !isTimeout && fault !== Fault.Late && relay.link.fault !== Fault.Stall;
@@ -47,7 +47,7 @@ export function recordActivity(core: Core, relay: LinkedRelay, event: LinkEvent,
   let costBytes = 0;
   if (event.kind === LinkEventKind.Frame || event.kind === LinkEventKind.RepairData) {
     if (isFirstCopy) costBytes = -Math.trunc((event.frame.length + packetBytes) / shareDivisor);
-    else if (event.kind === LinkEventKind.Frame && event.header.messageCount > 0 && !core.config.hasLiveBackup && !core.relays.some(({ link }) => link?.hasFeed && link.isCurrent)) {
+    else if (event.kind === LinkEventKind.Frame && event.header.messageCount > 0 && !isReplayed && !core.config.hasLiveBackup && !core.relays.some(({ link }) => link?.hasFeed && link.isCurrent)) {
       costBytes = event.frame.length + packetBytes;
     }
   }
@@ -136,6 +136,7 @@ export function deferTimeout(core: Core, relay: LinkedRelay): void {
   const { link } = relay;
   if (!link.isLive || !link.isAwaitingResponse || core.now < link.getTimeoutTime()) return;
   const waited = core.now - link.requestedAt;
-  if (link.isQueued || admitSuspicion(core, relay, link.requestedAt) === "refused") link.congestedTimeout = waited + getAdmissionRetryDelay(waited);
+  const searchLength = relay === core.primary && findLiveBackup(core) ? 1 : 0; // The stream does not wait for this dial.
+  if (link.isQueued || admitSuspicion(core, relay, link.requestedAt, searchLength) === "refused") link.congestedTimeout = waited + getAdmissionRetryDelay(waited);
   else if (relay === core.primary) openBackupRequest(core).redialedAt ??= core.now;
 }

@@ -90,8 +90,13 @@ export class Driver {
   /** Resolves once the core has fixed its start. */
   async start(): Promise<void> {
     const { signal, streamName, openTimeout } = this.settings;
-    signal?.throwIfAborted();
-    this.releaseSockets = reserveSockets(this.settings.liveBackup ? 2 : 1);
+    try {
+      signal?.throwIfAborted();
+      this.releaseSockets = reserveSockets(this.settings.liveBackup ? 2 : 1);
+    } catch (error) {
+      stepCore(this.core, getTime(), { kind: EventKind.Close }); // The budget counts each open core.
+      throw error;
+    }
     const untilClose = { signal: this.lifetime.signal };
     signal?.addEventListener("abort", () => void this.close(), untilClose);
     // Without a release, each reload would count in the stream's audience until its ticket expires.
