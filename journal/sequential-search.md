@@ -34,6 +34,7 @@ The last changed no outcome (8 of 12), so the factor is 2.
 
 - **One account for all tests.** In the prototype `liars` took 569 s at the median.
 - **Accounts of 4% or 5%.** They save 10,000 messages in a wave, for 93 and 96 of 120 against 88 and 96. That is within the noise.
+- **No rule for a budget below the cost of one proof.** It looked redundant beside the accounts, and `pilot` fell from 80 of 80 to 67.
 - **A wrong guess: that the tests are as fast as the scores.** A dropper that starts while the liars file their first reports is not told from the other 600 relays, and finds the accounts empty. In `liars` one of them was first sampled after 1,000 s,
   with 73% of the budget unspent. It was still ejected in time.
 

@@ -124,6 +124,13 @@ func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	require.Positive(t, s.getRate(failing, freshSampler))
 }
 
+func TestSmallBudgetIsKeptForAProof(t *testing.T) {
+	s := newReportedSentinel()
+	s.Step(s.now, BudgetSettled{Capacity: proofMessages * 0.7, Balance: proofMessages * 0.7})
+	require.Zero(t, s.getRate(s.sendReports(1, 5, time.Second, true), freshSampler))
+	require.Positive(t, s.getRate(s.sendReports(1, 10, time.Second, true), freshSampler))
+}
+
 func TestCleanSamplesBetweenPeriodsOfLossDoNotEndAnAudit(t *testing.T) {
 	s := newReportedSentinel()
 	audited := s.sendReports(1, 1, time.Second, false)
