@@ -28,7 +28,7 @@ failed is unexplained. The general conflict is between two thresholds that the p
 leave room for 15% of colluders and under 5% of droppers, and would stop excusing long partitions of 15% to 20%. Neither rule was built.
 
 **Partial fix.** Colluders that refuse every sample of the sentinel now get the least jury, which acquits them at once, so their cases do not add up: the relay was ejected in eight of eight seeds.
-Those that refuse for three tenths of the time keep their cases open for an epoch, and still shield it.
+Those that refuse for half of the time keep their cases open for an epoch, and still shield it, in three of four seeds. Three tenths did so before the [sequential search](../sequential-search.md).
 
 **Test.** `TestOpenBugs/colluders-fake-shared-outage` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

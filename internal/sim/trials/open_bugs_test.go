@@ -242,7 +242,7 @@ func TestOpenBugs(t *testing.T) {
 		}, checkEjections, "not ejected within three epochs"},
 		{"colluders-fake-shared-outage", func(config *world.Config) {
 			addUnreachableRelay(config)
-			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 0.3, 0.15)(config)
+			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 0.5, 0.15)(config)
 		}, checkEjections, "not ejected within three epochs"},
 		{"provoked-flags-cost-deposits", func(config *world.Config) {
 			removeSentinel(config)
