@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +27,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/sponsor/issuer"
 	"github.com/streamjury/streamjury/internal/stream/relay"
+	"github.com/streamjury/streamjury/internal/stream/relayclient"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -94,21 +94,18 @@ func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 // waitForRegisteredRun returns once a relay has shown a frame that is not provisional. A publisher starts in the background, and
 // provisionally if the ledger stalls, which rightly gives each subscription until then a possible gap.
 func (n *testNetwork) waitForRegisteredRun() {
-	var isRegistered atomic.Bool
-	n.setFilters(func(frame wire.Frame) []byte {
-		header, _ := frame.DecodeHeader() // An unsigned frame has the zero Header, as has an empty proof.
-		if ack := new(apiv1.SubscribeAck); frame.Type() == wire.TypeSubscribeAck && frame.DecodeControl(ack) == nil {
-			header, _ = wire.HeadProof(ack.GetHeadProof()).DecodeHeader()
+	key, network, route := identity.GenerateKey(), n.ledger.Client.NetworkID(), n.getRoute()
+	// No issuer signs this ticket, because a restarted counter would inherit the observer.
+	issued := ticket.NewStream(network, route).Issue(n.sponsor.ServiceKey, 1, key.Public(), protocol.NewTimestamp(time.Now().Add(time.Minute)))
+	n.ledger.WaitUntil("the run is registered", func() bool {
+		connection, ack, err := relayclient.Subscribe(n.ctx, nil, route.GetRelays()[0], network, key, &apiv1.Subscribe{Ticket: issued})
+		if err != nil {
+			return false
 		}
-		isRegistered.CompareAndSwap(false, header.RunID != 0 && !header.IsProvisional)
-		return frame
+		connection.Close()
+		header, _ := wire.HeadProof(ack.GetHeadProof()).DecodeHeader() // An empty proof has the zero Header.
+		return header.RunID != 0 && !header.IsProvisional
 	})
-	defer n.setFilters(nil)
-	request := n.newAccountRequest("observer")
-	request.DisableReceipts = true
-	observer := n.subscribeWith(request)
-	n.ledger.WaitUntil("the run is registered", isRegistered.Load)
-	observer.Close()
 	for _, running := range n.relays {
 		n.ledger.WaitUntil("the observer has left", func() bool { return running.server.GetStatistics().SubscriptionCount == 0 })
 	}
