@@ -18,7 +18,7 @@ import (
 // ledgerTimeout is how long a publisher with cached routes waits for the ledger before it starts without it.
 const ledgerTimeout = 2 * time.Second
 
-// maxStatusAge exceeds the age of the ledger's last stated time while the view is connected.
+// maxStatusAge exceeds the age of the ledger's last stated time while the view is connected and rounds are on time.
 const maxStatusAge = 30 * time.Second
 
 // waitForNetworkTime returns once the ledger has answered, or after ledgerTimeout if there are cached routes. If a majority of the
@@ -128,20 +128,21 @@ func (p *Publisher) isTimeConfirmed() bool {
 	return isSynchronized || isKnown
 }
 
-// getNetworkTime prefers the ledger's time, then the relays', then this host's, and bounds the last two by what the
-// ledger has said. Subscribers have no payload key for a batch of the wrong hour.
+// getNetworkTime prefers the ledger's time, then the relays', then this host's. Subscribers have no payload key for a batch of
+// the wrong hour. The ledger's last time is a lower bound. After an outage it is old, so it limits only a clock that no other confirms.
 func (p *Publisher) getNetworkTime() time.Time {
 	now, isSynchronized := p.view.GetNetworkTime()
 	if isSynchronized {
 		return now
 	}
-	if relayTime, isKnown := p.relayClocks.corroborateTime(now); isKnown {
+	relayTime, isCorroborated := p.relayClocks.corroborateTime(now)
+	if isCorroborated {
 		now = relayTime
 	}
 	switch earliest := p.getCachedTime(); {
 	case now.Before(earliest):
 		return earliest
-	case p.view.IsConnected() && now.Sub(earliest) > maxStatusAge:
+	case !isCorroborated && p.view.IsConnected() && !p.view.GetSnapshot().IsCatchingUp() && now.Sub(earliest) > maxStatusAge:
 		return earliest.Add(maxStatusAge)
 	default:
 		return now

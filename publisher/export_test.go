@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/view"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // ApplyRoute acts as if the ledger had sent routes in one update.
@@ -106,4 +107,14 @@ func (p *Publisher) CloseAndSaveServiceAgain(id StreamID) (firstCount, secondCou
 	firstCount, p.state.service, p.removedStreams = len(p.state.service), serviceLog{}, []*stream{served}
 	p.saveService()
 	return firstCount, len(p.state.service)
+}
+
+// GetTimeWithRelayOffset acts as if most relays had stated a time that is offset ahead. isSynchronized is true if the view's clock applies.
+func (p *Publisher) GetTimeWithRelayOffset(offset time.Duration) (now time.Time, isSynchronized bool) {
+	for id := protocol.RelayID(1000); id < 1100; id++ {
+		p.relayClocks.recordTime(id, protocol.NewTimestamp(time.Now().Add(offset)))
+	}
+	now = p.getNetworkTime()
+	_, isSynchronized = p.view.GetNetworkTime()
+	return now, isSynchronized
 }

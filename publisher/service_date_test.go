@@ -38,3 +38,18 @@ func TestEndedServiceIsDatedOnce(t *testing.T) {
 	require.Positive(t, firstCount)
 	require.Zero(t, secondCount)
 }
+
+// To the publisher, a ledger that is behind its own clock and the relays' looks like one that has not sealed since an outage.
+func TestOldLedgerTimeDoesNotLimitTheRelaysTime(t *testing.T) {
+	const outageLength = 12 * time.Hour
+	n := startNetworkWithEpochLength(t, 24*time.Hour)
+	n.config.Now = func() time.Time { return time.Now().Add(outageLength) }
+	sender := n.openPublisher()
+	n.ledger.WaitUntil("the publisher has the ledger", sender.IsConnected)
+	expectedTime := n.config.Now()
+	now, isSynchronized := sender.GetTimeWithRelayOffset(outageLength)
+	if isSynchronized { // On a slow host, later rounds have already proved that the ledger's time is current.
+		t.Skip("the view has corrected its clock")
+	}
+	require.WithinDuration(t, expectedTime, now, time.Hour)
+}

@@ -32,7 +32,7 @@ type Agreement struct {
 	GetSnapshot func() *Snapshot
 	// OnAgreed receives the states of two members that have the same records. The earlier arrived at receivedAt.
 	OnAgreed func(first, second *Snapshot, receivedAt time.Time)
-	// OnClock receives each time of the ledger that the other member's last update supports.
+	// OnClock receives each time of the ledger that the other member's last update supports, unless the ledger is catching up.
 	OnClock func(protocol.Timestamp)
 
 	mutex   sync.Mutex
@@ -94,7 +94,7 @@ func (s *source) HandleUpdate(update *apiv1.WatchUpdate, isTrusted bool) {
 	if isTrusted && (!other.isTrusted || other.latest.Version <= s.latest.Version) {
 		other = s
 	}
-	if ledgerTime := protocol.Timestamp(s.latest.Status.GetTimeMs()); ledgerTime != 0 && other.supportsTime(ledgerTime) {
+	if ledgerTime := protocol.Timestamp(s.latest.Status.GetTimeMs()); ledgerTime != 0 && !s.latest.IsCatchingUp() && other.supportsTime(ledgerTime) {
 		a.OnClock(ledgerTime)
 	}
 	for index, candidate := range slices.Backward(other.candidates) {

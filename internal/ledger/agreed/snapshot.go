@@ -50,6 +50,13 @@ func (s *Snapshot) MarkSuperseded() { close(s.superseded) }
 // IsCached reports whether the snapshot is from the cache file, and the ledger has not answered since.
 func (s *Snapshot) IsCached() bool { return s.isCached }
 
+// IsCatchingUp reports whether the status is that of a seal which has stopped at an epoch's end inside an outage. The next seals
+// continue from there, so its time says nothing about the present.
+func (s *Snapshot) IsCatchingUp() bool {
+	outages, timeMs := s.Status.GetUnobservedPeriods(), s.Status.GetTimeMs()
+	return len(outages) > 0 && outages[len(outages)-1].GetEndMs() > timeMs && (timeMs-s.Status.GetLaunchTimeMs())%s.Parameters.GetEpochMs() == 0
+}
+
 // Superseded is closed once the view holds a newer snapshot, which may differ only in Status.
 func (s *Snapshot) Superseded() <-chan struct{} { return s.superseded }
 
