@@ -29,5 +29,5 @@ It visits only the front of the list of present relays, which is ordered by the 
 
 A partition that cuts off between 15% and half of the stake, with its publishers, and without free substitutes, is paid for `3 T`.
 
-If the sponsors close every stream of the missing relays during a partition, its outage ends after `3 T`, and a publisher that returns over `2 T` later has nothing to report to.
-Counting ended tenures as positions would pay that time, but delay the refunds of every network that shuts down by up to `288 T`.
+At first an outage ended with the missing relays' last position, because counting ended tenures seemed to delay the refunds of every network that shuts down. That [lost pay](bugs/fixed/closure-in-partition-is-unpaid.md),
+and the guess was wrong: only tenures after a relay's last sighting need to count, and an orderly shutdown has none.

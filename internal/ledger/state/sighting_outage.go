@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/timeset"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
@@ -14,7 +15,7 @@ import (
 const maxIsolationEpochs = 144
 
 // findSightingOutage implements pay.Ledger.FindSharedOutage. Stake that stays absent is dead after rules.WindowEpochs, unless it is
-// the majority: then the ledger may be the one that is cut off, and waits while that stake has positions that reports can pay.
+// the majority: then the ledger may be the one that is cut off, and waits while reports can pay that stake.
 func (s *State) findSightingOutage() (maxRoundCount uint64, isOutage bool) {
 	unsighted := s.listUnsightedRelays()
 	keepRecent := func(epochCount int64) {
@@ -23,13 +24,31 @@ func (s *State) findSightingOutage() (maxRoundCount uint64, isOutage bool) {
 	}
 	keepRecent(maxIsolationEpochs)
 	dormantStake := sumStake(slices.DeleteFunc(slices.Clone(unsighted), (*relay).isMember))
-	if sumStake(unsighted) > (s.totals.memberStake+dormantStake)/2 && slices.ContainsFunc(unsighted, func(r *relay) bool { return len(r.assignments) > 0 }) {
+	if sumStake(unsighted) > (s.totals.memberStake+dormantStake)/2 && s.hasReportableTime(unsighted) {
 		return maxRoundCount, true
 	}
 	if keepRecent(rules.WindowEpochs); s.exceedsColludingStake(unsighted) {
 		return maxRoundCount, true
 	}
 	return 0, false
+}
+
+// hasReportableTime reports whether one of unsighted holds a position, or has held one after its last sighting and the horizon.
+// Relays that stop after their streams have closed have neither.
+func (s *State) hasReportableTime(unsighted []*relay) bool {
+	if slices.ContainsFunc(unsighted, func(r *relay) bool { return len(r.assignments) > 0 }) {
+		return true
+	}
+	paidUntilMs := make(map[uint32]int64, len(unsighted))
+	for _, r := range unsighted {
+		paidUntilMs[r.Record.Id] = max(timeset.Set(r.CoveredTime).GetEnd(), s.header.HorizonMs)
+	}
+	return slices.ContainsFunc(s.liveStreams, func(served *stream) bool {
+		return slices.ContainsFunc(served.Tenures, func(ended *statepb.Tenure) bool {
+			untilMs, isUnsighted := paidUntilMs[ended.RelayId]
+			return isUnsighted && timeset.Set(ended.Times).GetEnd() > untilMs
+		})
+	})
 }
 
 // listUnsightedRelays returns the absent members, and those whose next sighting may leave a slot uncovered, which is so a little earlier.

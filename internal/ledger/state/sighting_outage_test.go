@@ -48,6 +48,28 @@ func TestLongPartitionIsPaid(t *testing.T) {
 	}
 }
 
+func TestStreamThatClosesInALongPartitionPaysForIt(t *testing.T) {
+	requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool {
+		runPartition(launchMeteredStream(network, 5), 5*epochLength)
+		servedS := uint64(network.GetStatus().TimeMs-network.GetStatus().LaunchTimeMs) / 1000
+		network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+		runPartition(network, 6*epochLength)
+		reportListedService(network)
+		network.AdvanceEpochs(4)
+		return network.GetStream(1).GetDeposit() == 0 && !slices.ContainsFunc(listTotalPaid(network), func(paid uint64) bool { return paid != servedS })
+	})
+}
+
+func TestRelaysThatStopAfterTheClosureEndTheirOutage(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.AdvanceTime(time.Minute)
+	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+	network.AdvanceTime(time.Minute)
+	runPartition(network, 6*epochLength)
+	require.Empty(t, network.GetStatus().UnobservedPeriods)
+	require.Zero(t, network.GetStream(1).GetDeposit())
+}
+
 func TestThirdPartitionIsPaid(t *testing.T) {
 	requireFixedByRules(t, 5, func(_ *testing.T, network *statetest.Network) bool {
 		launchMeteredStream(network, 5)
