@@ -179,6 +179,7 @@ func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.R
 		MayReport:          g.GetReportRight() != nil && !request.DisableReceipts,
 		HasNewKeys:         previous != nil && !g.hasSameKeys(previous),
 		HasNewPublisherKey: previous != nil && g.keys.publisher != previous.keys.publisher,
+		IsStale:            g.GetStale(),
 		HasNewStream:       previous != nil && g.keys.scope != previous.keys.scope,
 	}
 	status := g.GetRoute().GetRunStatus()

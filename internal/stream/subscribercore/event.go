@@ -22,6 +22,8 @@ type Route struct {
 	HasNewPublisherKey bool
 	// HasNewStream is true when the earlier routes belong to a stream that had closed before the subscription began.
 	HasNewStream bool
+	// IsStale is true when the issuer has no contact with the ledger, so that the stream may have moved to other relays.
+	IsStale bool
 	// LastRun is set when the stream has closed, and implies EventStreamClosed.
 	LastRun *LastRun
 	// RestoredGeneration, unless 0, is that of a restore of the ledger after which no publisher has registered.

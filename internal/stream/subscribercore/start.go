@@ -32,6 +32,8 @@ type startState struct {
 	head protocol.Sequence
 	// hasVerifiedFrame means that a live feed has had a valid frame before the start.
 	hasVerifiedFrame bool
+	// hasPublisher means that an acknowledgement has declared no stall.
+	hasPublisher bool
 }
 
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
@@ -48,6 +50,7 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 		s.start.hasVerifiedFrame = true
 	case event.Kind == LinkAck:
 		relay.hasProof, relay.hasNoProof, relay.hasInvalidProof = event.hasCurrentProof(), !event.hasCurrentProof(), event.HasInvalidProof
+		s.start.hasPublisher = s.start.hasPublisher || !event.IsStalled
 		if best := s.start.best; event.Header.IsAfter(best.Header) || best.IsRestored && !best.Header.IsAfter(event.Header) {
 			s.start.best = event
 		}
@@ -196,10 +199,14 @@ func (s *Subscription) requestMajorityProofs() (isPending bool) {
 
 // hasLatestProof reports whether the relays that have not answered can have no later confirmed message than the best proof. An
 // empty or restored relay may have lost one, so it counts toward a majority only on a stream of which no relay has shown a frame.
-// A frame that was published after the first answer shows that the feed is current.
+// A frame that was published after the first answer shows that the feed is current. The relays of a stale route prove nothing
+// without a publisher, which may have left them for a later route.
 func (s *Subscription) hasLatestProof() bool {
 	if s.order.latest.GetPublishTime().After(s.start.firstAckAt.Add(s.route.ClockOffset)) {
 		return true
+	}
+	if s.route.IsStale && !s.start.hasPublisher {
+		return false
 	}
 	proofCount, answerCount := 0, 0
 	for _, relay := range s.relays {

@@ -253,6 +253,28 @@ func TestStartScenarios(t *testing.T) {
 			m.requireOneGapAround(hidden)
 			require.Equal(t, m.relays[0].stalledAt.GetHead(), m.core.GetStartHead())
 		},
+		"latest_of_a_stale_route_without_a_publisher_begins_with_a_gap": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays {
+				relay.stalledAt = new(m.latest)
+			}
+			m.startPublisher(false)
+			m.publishBatches(1, time.Second)
+			hidden := m.latest
+			m.route.IsStale = true
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			m.requireOneGapAround(hidden)
+		},
+		"latest_of_a_stale_route_with_a_publisher_is_no_gap": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.route.IsStale = true
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(deadline)
+			require.Len(t, m.listActions(ActionStart), 1)
+			m.requireNoGap()
+		},
 		"latest_of_an_unpublished_stream_is_no_gap": func(t *testing.T, m *model) {
 			m.latest, m.isPublishing = wire.Header{}, false
 			m.setBehaviors(m.relays[len(m.relays)-1:], behavior{isFrozen: true})

@@ -23,6 +23,8 @@ export interface Route {
   hasNewPublisherKey?: boolean;
   /** The earlier routes belong to a stream that had closed before the subscription began. */
   hasNewStream?: boolean;
+  /** The issuer has no contact with the ledger, so the stream may have moved to other relays. */
+  isStale?: boolean;
   /** Set when the stream has closed. It implies StreamClosed. */
   lastRun?: LastRun | undefined;
   /** Unless 0, the generation of a restore of the ledger after which no publisher has registered. */

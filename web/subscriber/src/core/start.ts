@@ -31,6 +31,8 @@ export class StartState {
   head = 0n;
   /** A live feed has had a valid frame before the start. */
   hasVerifiedFrame = false;
+  /** An acknowledgement has declared no stall. */
+  hasPublisher = false;
 
   get needsSecondAck(): boolean {
     return !this.isFixed && this.firstAckAt !== distantFuture;
@@ -53,6 +55,7 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     relay.hasProof = hasCurrentProof(event);
     relay.hasNoProof = !relay.hasProof;
     relay.hasInvalidProof = event.hasInvalidProof ?? false;
+    core.start.hasPublisher ||= !event.isStalled;
     if (isAfter(event.header, best.header) || (best.isRestored && !isAfter(best.header, event.header))) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
     if (mode.start === Start.NEW && relay.hasProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
@@ -157,8 +160,9 @@ function requestMajorityProofs(core: Core): boolean {
  * relay may have lost one, so it counts toward a majority only on a stream of which no relay has shown a frame. A frame that was
  * published after the first answer shows that the feed is current.
  */
-function hasLatestProof({ relays, start, order, timing }: Core): boolean {
+function hasLatestProof({ relays, route, start, order, timing }: Core): boolean {
   if (order.latest.publishedAtMicros > start.firstAckAt + timing.clockOffset) return true;
+  if (route.isStale && !start.hasPublisher) return false; // The publisher may have left these relays for a later route.
   const proofCount = relays.filter((relay) => relay.hasProof).length;
   const answerCount = relays.filter((relay) => relay.hasProof || relay.hasNoProof || relay.hasAnswered).length;
   return answerCount === relays.length || 2 * proofCount >= relays.length || (start.best.header.runId === 0n && 2 * answerCount > relays.length);

@@ -134,6 +134,7 @@ export class Grant {
       hasNewKeys: this.hasNewKeys,
       hasNewPublisherKey: this.hasNewPublisherKey,
       hasNewStream: this.hasNewStream,
+      isStale: message.stale,
       // The grant's signature does not cover runStatus, so it may add a possible gap, and never remove one.
       restoredGeneration: route.runStatus?.restoredGeneration,
       lastRun: route.lastRun && { runId: route.lastRun.id, hasEnd: end !== undefined, lastSequence: end?.lastSequence ?? 0n, uncertainBefore: end?.uncertainBefore ?? 0n },
