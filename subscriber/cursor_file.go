@@ -33,6 +33,7 @@ type CursorFile struct {
 	lock *flock.Flock
 	// cursors is nil while there is no file.
 	cursors    Cursors
+	closed     Cursors
 	lastValues map[string]lastValuesPosition
 	since      time.Time
 }
@@ -45,6 +46,28 @@ type cursorFileContent struct {
 	Since time.Time `json:"since,omitzero"`
 	// LastValues has the streams that have no cursor, because they stopped among their last values.
 	LastValues map[string]lastValuesPosition `json:"last_values,omitempty"`
+	// Closed has the last cursors of closed streams, from which a later stream of the name begins with a possible gap.
+	Closed map[string]string `json:"closed,omitempty"`
+}
+
+func formatCursors(cursors Cursors) map[string]string {
+	formatted := make(map[string]string, len(cursors))
+	for name, cursor := range cursors {
+		formatted[name] = strconv.FormatUint(uint64(cursor), 10)
+	}
+	return formatted
+}
+
+func parseCursors(formatted map[string]string) (Cursors, error) {
+	cursors := make(Cursors, len(formatted))
+	for name, digits := range formatted {
+		cursor, err := strconv.ParseUint(digits, 10, 63)
+		if err != nil {
+			return nil, fmt.Errorf("stream %q: %w", name, err)
+		}
+		cursors[name] = Sequence(cursor)
+	}
+	return cursors, nil
 }
 
 // resolveLinks is filepath.EvalSymlinks for a file that need not exist.
@@ -93,15 +116,11 @@ func (f *CursorFile) load() error {
 	} else if content.FormatVersion != cursorFormatVersion || content.Cursors == nil {
 		return fmt.Errorf("format_version is %d, expected %d and an object of cursors", content.FormatVersion, cursorFormatVersion)
 	}
-	f.cursors, f.since, f.lastValues = Cursors{}, content.Since, content.LastValues
-	for name, digits := range content.Cursors {
-		cursor, err := strconv.ParseUint(digits, 10, 63)
-		if err != nil {
-			return fmt.Errorf("stream %q: %w", name, err)
-		}
-		f.cursors[name] = Sequence(cursor)
+	f.since, f.lastValues = content.Since, content.LastValues
+	if f.cursors, err = parseCursors(content.Cursors); err == nil && content.Closed != nil {
+		f.closed, err = parseCursors(content.Closed)
 	}
-	return nil
+	return err
 }
 
 // Resume makes request continue from the file. If there is none, it creates one with the start of request and leaves that as it is,
@@ -112,34 +131,31 @@ func (f *CursorFile) Resume(request *WatchRequest) error {
 		return f.Save(request.getStartCursors())
 	}
 	request.Cursors, request.Since, request.AfterSequence = maps.Clone(f.cursors), f.since, 0
-	request.lastValuesPositions = f.lastValues
+	request.lastValuesPositions, request.closedCursors = f.lastValues, f.closed
 	request.StartAtLatest = request.StartAtLatest && request.Since.IsZero()
 	return nil
 }
 
 // Save replaces the file atomically and durably, unless it has these cursors.
-func (f *CursorFile) Save(cursors Cursors) error { return f.save(cursors, nil) }
+func (f *CursorFile) Save(cursors Cursors) error { return f.save(cursors, nil, nil) }
 
 // SaveWatchlist is Save with the cursors of watchlist. It also keeps the position among a stream's last values, which otherwise all
-// repeat. Call it from the goroutine that calls Next.
+// repeat, and the names of closed streams, whose successors otherwise begin without a possible gap. Call it from the goroutine that calls Next.
 func (f *CursorFile) SaveWatchlist(watchlist *Watchlist) error {
-	return f.save(watchlist.GetCursors(), watchlist.getLastValuesPositions())
+	return f.save(watchlist.GetCursors(), watchlist.getClosedCursors(), watchlist.getLastValuesPositions())
 }
 
-func (f *CursorFile) save(cursors Cursors, lastValues map[string]lastValuesPosition) error {
-	if f.cursors != nil && maps.Equal(cursors, f.cursors) && maps.Equal(lastValues, f.lastValues) {
+func (f *CursorFile) save(cursors, closed Cursors, lastValues map[string]lastValuesPosition) error {
+	if f.cursors != nil && maps.Equal(cursors, f.cursors) && maps.Equal(closed, f.closed) && maps.Equal(lastValues, f.lastValues) {
 		return nil
 	}
-	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: map[string]string{}, Since: f.since, LastValues: lastValues}
-	for name, cursor := range cursors {
-		next.Cursors[name] = strconv.FormatUint(uint64(cursor), 10)
-	}
+	next := cursorFileContent{FormatVersion: cursorFormatVersion, Cursors: formatCursors(cursors), Since: f.since, LastValues: lastValues, Closed: formatCursors(closed)}
 	encoded, err := json.Marshal(next)
 	if err == nil {
 		err = durable.WriteFile(f.path, encoded)
 	}
 	if err == nil {
-		f.cursors, f.lastValues = Cursors{}, lastValues
+		f.cursors, f.closed, f.lastValues = Cursors{}, closed, lastValues
 		maps.Copy(f.cursors, cursors)
 	}
 	return err

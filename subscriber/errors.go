@@ -20,6 +20,9 @@ var (
 	ErrUntrusted = issuerclient.ErrUntrusted
 	// ErrTooManyStreams reports a wildcard that selects over 16,384 streams, or a subscription past Config.MaxSubscriptions.
 	ErrTooManyStreams = issuerclient.ErrTooManyStreams
+	// ErrStaleListing reports a wildcard whose issuers have no contact with the ledger. Its streams continue, but one that opens and
+	// closes before an issuer regains that contact is never found.
+	ErrStaleListing = errors.New("no issuer has contact with the ledger, so new streams are not found")
 	// ErrInvalidRequest reports a malformed subject pattern, or options that exclude each other.
 	ErrInvalidRequest = errors.New("invalid request")
 	// ErrClosed reports use of a closed Subscription or Watchlist.

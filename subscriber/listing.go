@@ -25,6 +25,8 @@ type listing struct {
 	// isOutdated asks for the names again, even if they are unchanged.
 	isOutdated atomic.Bool
 	digest     uint64
+	// isStale is true if the last listing came from issuers without the ledger.
+	isStale bool
 }
 
 // startSources adds the named streams before any wildcard can.
@@ -102,11 +104,14 @@ func (l *listing) run(firstResult chan<- error) {
 			added = w.addFollowers(l.source, l, isFirst || !status.HasSucceeded && w.request.StartAtLatest, response.GetNames()...)
 			l.digest, status, failures = response.GetDigest(), ListingStatus{HasSucceeded: true}, failureSeries{}
 			w.setListingStatus(l.source.StreamName, status)
-		} else if err = fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err); failures.addFailure(err) {
+			if response.GetStale() && !l.isStale {
+				l.reportError(l.wrapError(ErrStaleListing))
+			}
+			l.isStale = response.GetStale()
+		} else if err = l.wrapError(err); failures.addFailure(err) {
 			status.Err = err
 			w.setListingStatus(l.source.StreamName, status)
-			l.errors.failure.Store(&err)
-			l.errors.markReady()
+			l.reportError(err)
 		}
 		w.tasks.Go(func() {
 			if _ = w.subscribeAll(added); isFirst {
@@ -115,6 +120,15 @@ func (l *listing) run(firstResult chan<- error) {
 		})
 		_ = retry.Sleep(w.lifetime, delay)
 	}
+}
+
+func (l *listing) wrapError(err error) error {
+	return fmt.Errorf("list the streams of %q: %w", l.source.StreamName, err)
+}
+
+func (l *listing) reportError(err error) {
+	l.errors.failure.Store(&err)
+	l.errors.markReady()
 }
 
 // requestNames retries until the watchlist's timeout, except after a refusal.

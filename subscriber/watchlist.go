@@ -41,6 +41,8 @@ type WatchRequest struct {
 
 	// lastValuesPositions adds to Cursors the streams that had stopped among their last values.
 	lastValuesPositions map[string]lastValuesPosition
+	// closedCursors has those of the streams that an earlier watchlist has followed to their closure.
+	closedCursors Cursors
 }
 
 // Validate returns an error that matches ErrInvalidRequest, or nil.
@@ -162,6 +164,9 @@ func (c *Client) StartWatch(request WatchRequest) (*Watchlist, error) {
 		client: c, request: request, attempts: make(chan struct{}, maxPendingSubscriptions), wake: make(signal, 1),
 		followers: map[string]*follower{}, closed: newClosedCursors(), listings: map[string]ListingStatus{},
 	}
+	for name, cursor := range request.closedCursors {
+		w.closed.Add(name, cursor)
+	}
 	w.lifetime, w.cancel = context.WithCancel(context.Background())
 	w.startSources()
 	return w, nil
@@ -211,6 +216,19 @@ func (w *Watchlist) GetCursors() Cursors {
 	return cursors
 }
 
+// getClosedCursors returns the cursors of the names whose last stream has closed.
+func (w *Watchlist) getClosedCursors() Cursors {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	cursors := Cursors{}
+	for _, name := range w.closed.Keys() {
+		if cursor, _ := w.closed.Peek(name); cursor != 0 && w.followers[name] == nil {
+			cursors[name] = cursor
+		}
+	}
+	return cursors
+}
+
 func (w *Watchlist) getLastValuesPositions() map[string]lastValuesPosition {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -241,7 +259,7 @@ func (w *Watchlist) GetStatus(streamName string) (_ Status, exists bool) {
 type ListingStatus struct {
 	// HasSucceeded is true once an issuer has listed the wildcard, even without a stream.
 	HasSucceeded bool
-	// Err is that of the wildcard's last EventError, or nil if a listing has succeeded since.
+	// Err is that of the wildcard's last EventError, or nil if a listing has succeeded since. A stale listing is a success.
 	Err error
 }
 

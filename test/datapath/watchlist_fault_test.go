@@ -151,6 +151,18 @@ func TestStaleListingYieldsToACurrentOne(t *testing.T) {
 	require.Equal(t, []string{streamName}, response.GetNames(), "a stale listing serves if there is no other")
 }
 
+func TestWildcardReportsThatEveryListingIsStale(t *testing.T) {
+	t.Parallel()
+	n := newStaleListingNetwork(t)
+	n.issuers[1].stop()
+	watchlist := n.watch(n.newWatchRequest("scores/*"))
+	event, err := watchlist.Next(n.ledger.NewContext())
+	require.NoError(t, err)
+	require.Equal(t, "scores/*", event.StreamName)
+	require.ErrorIs(t, event.Err, subscriber.ErrStaleListing)
+	require.Equal(t, subscriber.ListingStatus{HasSucceeded: true}, watchlist.GetListingStatus("scores/*"))
+}
+
 func TestOnlyACurrentIssuerOverridesAStaleRevocation(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	request := n.newAccountRequest("alice")

@@ -152,20 +152,28 @@ export class Watchlist implements AsyncIterable<WatchEvent> {
    */
   private async followListing(lister: StreamLister, resolveFirst: () => void, rejectFirst: (error: Error) => void): Promise<void> {
     let [isFirst, failureCount, failingSince, lastError] = [true, 0, getTime(), ""];
-    let isErrorWaiting = false;
+    let [isErrorWaiting, wasStale] = [false, false];
+    const reportError = (error: Error): void => {
+      isErrorWaiting = true;
+      void this.offerEvent({ kind: "error", streamName: lister.pattern, error }, () => (isErrorWaiting = false));
+    };
     while (!this.isClosed) {
       try {
-        const { names, delayMs } = await lister.listNames(this.lifetime.signal);
+        const { names, delayMs, isStale } = await lister.listNames(this.lifetime.signal);
         const attempts = this.addFollowers(names, lister, isFirst);
         if (isFirst) void attempts.then(resolveFirst);
+        if (isStale && !wasStale && !isErrorWaiting) {
+          reportError(new Error(`list the streams of ${JSON.stringify(lister.pattern)}: no issuer has contact with the ledger, so new streams are not found`));
+        }
+        wasStale = isStale;
         await this.sleep(delayMs);
         [isFirst, failureCount, failingSince, lastError] = [false, 0, getTime(), ""];
       } catch (thrown) {
         const error = convertToError(thrown);
         if (!isErrorWaiting && (getRefusal(error) ? getRefusal(error) !== lastError : !lastError && getTime() - failingSince >= this.settings.openTimeout)) {
           if (isFirst) return rejectFirst(error);
-          [lastError, isErrorWaiting] = [getRefusal(error) || "timeout", true];
-          void this.offerEvent({ kind: "error", streamName: lister.pattern, error }, () => (isErrorWaiting = false));
+          lastError = getRefusal(error) || "timeout";
+          reportError(error);
         }
         await this.sleepAfterFailure(failureCount++);
       }

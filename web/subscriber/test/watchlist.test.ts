@@ -71,3 +71,11 @@ test("a named stream past the page's limit is an event", async (context) => {
   const watchlist = await openWatchlist(context, [], () => Promise.reject(error), ["quotes"]);
   assert.deepEqual((await watchlist[Symbol.asyncIterator]().next()).value, { kind: "error", streamName: "quotes", error });
 });
+
+test("a wildcard reports that every listing is stale", { timeout: 60_000 }, async (context) => {
+  openLister(context, { stale: true }, { stale: true });
+  const watchlist = await Watchlist.open({ issuerUrl: "https://first", streamNames: ["*"] });
+  context.after(() => watchlist.close());
+  const { value: event } = await watchlist[Symbol.asyncIterator]().next();
+  assert.match(event?.kind === "error" ? event.error.message : "", /no issuer has contact with the ledger/);
+});

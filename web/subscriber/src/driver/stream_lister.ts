@@ -10,6 +10,8 @@ const minListingDelayMs = 2000;
 interface Listing {
   names: string[];
   delayMs: number;
+  /** No issuer that has answered has contact with the ledger. */
+  isStale: boolean;
 }
 
 /** Asks the issuers for the streams of one wildcard. A listing is not signed, but each subscription verifies its own grant. */
@@ -43,7 +45,7 @@ export class StreamLister {
         const timeoutMs = staleListings.length > 0 ? comparisonTimeoutMs : undefined;
         const { names, digest, pollAfterMs, stale } = await pageIssuerPool.sendRequest(group, url, () => client.listAdmittedStreams(request, { signal, timeoutMs }));
         [this.digest, this.lastUrl] = [digest, url];
-        const listing = { names, delayMs: Math.max(Number(pollAfterMs), minListingDelayMs) };
+        const listing = { names, delayMs: Math.max(Number(pollAfterMs), minListingDelayMs), isStale: stale };
         if (!stale) return listing;
         staleListings.push(listing);
       } catch (cause) {
