@@ -206,7 +206,10 @@ func TestBacklogOfOneStreamIsBoundedAndDelaysNoOther(t *testing.T) {
 	n.publishScore("scores/1", "goal")
 	require.Less(t, unread.GetStats().Bytes, uint64(bufferSize))
 	n.requireMessages(unread, payloads)
-	require.Contains(t, n.readEvents(watchlist, messageCount/2), "scores/1 goal")
+	for eventCount := 1; n.readEvents(watchlist, 1)[0] != "scores/1 goal"; eventCount++ {
+		require.Less(t, eventCount, messageCount/2)
+		time.Sleep(10 * time.Millisecond) // The confirmation does not wait for the watchlist's own relay.
+	}
 
 	_, err = n.tryWatch(subscriber.Config{MaxSubscriptions: 1}, n.newWatchRequest(streamName, "scores/1"))
 	require.ErrorIs(t, err, subscriber.ErrTooManyStreams)

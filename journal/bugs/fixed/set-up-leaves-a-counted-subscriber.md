@@ -1,4 +1,4 @@
-# Two tests depend on a reporting tick
+# Three tests race with a tick or a relay
 
 Status: fixed
 
@@ -9,5 +9,7 @@ If a tick reported it just before the test restarted the issuers, the new counte
 My first two guesses were a release that precedes the inheritance, and a renewal that moves the slot; a trace of the counter showed a count before any grant.
 
 **`TestServiceOfARelayOutlastsItsPosition`** read the periods of service that a tick takes too. Its epoch is now so long that no tick comes first.
+
+**`TestBacklogOfOneStreamIsBoundedAndDelaysNoOther`** could read 2,000 events of its backlog before the other stream's message had left its relay. It now reads them 10 ms apart.
 
 No assertion has changed.
