@@ -1,6 +1,6 @@
 # The relay queues its own output
 
-**Problem.** [A burst of 4 s congested a stream's relays for good](bugs/fixed/relay-links-stay-congested.md). Five relays on uplinks of 5 Mbit/s, with queues of 100 ms, serve 1,500 subscriptions.
+**Problem.** [A burst of 4 s congested a stream's relays for good](bugs/fixed/relay-links-stay-congested.md). Five relays on uplinks of 5 Mbit/s, with queues of 125 ms, serve 1,500 subscriptions.
 In the collapse the links dropped 7,000 packets a second, and over half of their bytes were handshakes, abandoned frames and retransmissions.
 
 **Limit.** A tripled feed for 4 s leaves a backlog that the spare capacity drains in 10 s at 64% load, and in 41 s at 85%.
@@ -31,3 +31,59 @@ A fluid model (`uplink_test.go`) found four faults that the real runs, with a ro
 | Pause only for a steady queue that a fifth less output has not drained (chosen) | At 85% load the model drains in 42 to 49 s, for round trips up to 150 ms and queues from 70 ms to 1 s |
 
 With 250 ms on every path, which was not used for tuning, the model misses the target at 50% load, and drops 2% at 64%.
+
+A pause that the queue outlasts suspends the limit. That was wrong for a burst which the kernel had already accepted, and for a cut link, so the pause now lasts until the kernel
+delivers no more than the relay writes.
+
+## Results
+
+Real processes at default settings, on a machine with a load average of 70 to 280 on 32 cores, so the times are upper bounds. A backlog has drained when it stays below one second of the feed.
+Each figure is one run. Subscribers have no [budget](recovery-budget.md) unless it is named.
+
+| Fault | Version | Drains in | Subscribers' dials | Longest delay |
+|---|---|---|---|---|
+| Burst at 64%; limit 10 s | Before | Never | 19,327 in 50 s | 51 s |
+| | Whole chunks for each turn | 13 s | 1,211 | 9 s |
+| Burst at 85%; limit 41 s | Whole chunks for each turn | Over 80 s | 2,860 | 37 s |
+| | Turns of 10 ms | Over 80 s | 3,413 | 22 s |
+| | That, with one turn in two for primaries | Never; the backlog tripled | | 37 s |
+| | That, with `bandwidth_mbit`, 3 kB for a handshake, and no credit for late timers | Never; links 45% used | 23,513 | 54 s |
+| | Handshakes as the kernel counts them, and 50 ms of credit (chosen) | 69 s; over 90 s with `bandwidth_mbit` | 3,362; 4,392 | 19 s; 18 s |
+| | With the subscribers' budget | 63, 73 and 78 s | 2,467; 3,089 | 18 s; 22 s |
+| The burst at 64% within 0.2 s | | 23 s | 2,014 | 19 s |
+| 1.5 times that burst within 0.03 s | With the longer pause | 22 s | 1,944 | 13 s |
+| All relays cut off for 7 s, at 64% | With the longer pause | 31 s | 7,981 | 22 s |
+
+At 85% the first 10 s waste about 2,500 messages on 1,400 dials and their duplicates, and the tail is one relay that drew more primaries than the mean. In one such run with epochs of 120 s,
+all five relays had their full pay for the two settled epochs, and no case opened. No run had a gap or a maintenance. A relay whose link lost 10% of its packets entered maintenance after 40 to 50 s, with and without the queue.
+
+| 500 streams, three alternating runs, with the subscribers' budget | 77964582 | Now |
+|---|---|---|
+| Deliveries for each CPU-second of the relays | 2,032; 2,340; 2,019 | 2,296; 2,210; 2,233 |
+| Freeze, longest delay | 2.78; 2.75; 2.94 s | 2.79; 2.83; 2.82 s |
+| Kill, longest delay | 0.13; 0.07; 0.19 s | 0.12; 0.17; 0.08 s |
+
+That load has one subscriber for each stream. A wide fan-out was not timed; a write there gains a few additions, and an atomic one in 4 KiB.
+
+## Peers
+
+**Wrong guess.** Peers' feeds first never waited, because each serves many subscribers. But a publisher whose own link is slow for 25 s makes every relay follow a peer for an epoch, which nearly doubles their output.
+
+| At 64% | Drains in | Links after 50 s |
+|---|---|---|
+| Peers never wait | Never | 100% |
+| Peers share the backups' turn in eight | 19 s | 94%, with delays of 2 to 3 s |
+| And a relay leaves a late peer while its publisher link is timely (chosen) | 42 s, before the longer pause, with 20,000 dropped packets | 89%, falling |
+| And a relay whose own output waits follows no peer for lateness | 23 s | 89%, with 20 dials a second |
+
+These single runs rank only the first row. The third is kept because a peer's feed would otherwise fall ever further behind for an epoch. The cost is that a relay which is cut off from the publisher gets
+little from a peer whose uplink is full. False stalls needed no rule: relays dialed 2,506 times in 50 s of the collapse, and under 20 times with the queue.
+
+## Repairs
+
+The `replayQueue` stays: it bounds processor time, also where the uplink has no limit. A repair that has passed it waits for the output too. Before that, a reading showed that one client's repairs could run
+the clock ahead without bound, and that bytes written during a pause delayed every feed at the pause's rate.
+
+## Not covered
+
+[A link that drops without a queue](bugs/shallow-queue-drains-slowly.md), and a publisher or proxy on the relay's side of the bottleneck, whose prompt path hides it. Both need `bandwidth_mbit`.

@@ -41,7 +41,11 @@ func (c *outputClock) setByteRate(configured, measured float64) {
 			duration = max(duration, float64(time.Second)/rate)
 		}
 	}
-	c.byteDuration.Store(math.Float64bits(duration))
+	// The bytes that are ahead keep their number. At the rate of a pause they could otherwise delay the feeds for minutes.
+	previous := math.Float64frombits(c.byteDuration.Swap(math.Float64bits(duration)))
+	if lead := c.emptyAfter.Load() - int64(time.Since(c.startedAt)); lead > 0 && previous > 0 {
+		c.emptyAfter.Add(int64(float64(lead) * (duration/previous - 1)))
+	}
 }
 
 func (c *outputClock) getDuration(byteCount int) time.Duration {
@@ -75,7 +79,7 @@ type outputQueue struct {
 	isAhead, hasDelayedFeed bool
 }
 
-// recordWrite counts every write, although only live batches wait.
+// recordWrite counts every write, also one that has not waited.
 func (q *outputQueue) recordWrite(byteCount int) {
 	byteCount += recordHeaderBytes + (1+byteCount/segmentBytes)*packetHeaderBytes
 	if q.unchargedBytes += byteCount; q.unchargedBytes >= chargeBytes {
@@ -126,7 +130,7 @@ func (q *outputQueue) addFeed(f *feed) {
 func (q *outputQueue) serveNextFeed() {
 	q.hasDelayedFeed = true
 	if delay := q.chargeOutput(); delay > 0 {
-		time.AfterFunc(delay, func() { q.shard.Post(q.serveNextFeed) })
+		time.AfterFunc(min(delay, minSampleDuration), func() { q.shard.Post(q.serveNextFeed) }) // Each sample may raise the rate.
 		return
 	}
 	list := &q.primaries

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
+	"github.com/streamjury/streamjury/internal/stream/relaycore"
 )
 
 // An auditor takes a Pong above the last batch as proof of a drop, and a subscriber takes a missing one as a failed relay.
@@ -56,4 +58,14 @@ func TestPeersFeedWaitsForTheOutputToo(t *testing.T) {
 	f.dialAs(0, f.relayKeys[1]).sendControl(wire.TypeFetch, &apiv1.Fetch{StreamId: testStream})
 	publisher.publishFrames(signBatches(publisher.run, 32, wire.MaxPayloadSize)...)
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.WaitingFeedCount > 0 })
+}
+
+func TestRepairsBeyondTheirCreditWaitForTheOutput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{OutputBytesPerSecond: 1}))
+	f.startPublisher(0).publishMebibytes(1)
+	f.subscribeAt(0, repairOnly).requestRepair(1, 0, math.MaxUint64)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.WaitingFeedCount == 1 })
+	repairBytes := f.servers[0].GetStatistics().RepairBytes
+	require.True(t, repairBytes > 0 && repairBytes < 2*relaycore.MaxChunkBytes, "sent %d bytes, expected one chunk", repairBytes)
 }

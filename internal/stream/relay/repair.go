@@ -31,7 +31,7 @@ type pendingRepair struct {
 func (f *feed) sendRepairChunk() (cost int, isSent bool) {
 	repair := &f.repairs[0]
 	chunk := f.stream.readView(repair.cursor, repair.until).chunk
-	if cost = len(chunk.Frames) + writeCost; !f.spendReplayCredit(cost) {
+	if cost = len(chunk.Frames) + writeCost; f.isWaitingForOutput || !f.spendReplayCredit(cost) {
 		return 0, false
 	}
 	var output []byte

@@ -108,5 +108,9 @@ func (q *replayQueue) serveFirstFeed() {
 		q.scheduleFirstFeed()
 	}
 	f.isWaitingForReplay, f.credit.replayBytes = false, max(f.credit.replayBytes, 1)
-	f.flush()
+	if output := &q.shard.output; !output.isBusy() {
+		f.flush()
+	} else if !f.isWaitingForOutput {
+		output.addFeed(f) // One client's repairs could otherwise take the whole uplink.
+	}
 }

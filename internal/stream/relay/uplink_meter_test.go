@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,12 @@ func TestUplinkIsCongestedOnlyIfEveryPathIsDelayed(t *testing.T) {
 			require.Equal(t, test.isCongested, s.sampleUplink().QueueDelay >= relaycore.CongestedDelay)
 		})
 	}
+}
+
+func TestOutputOfAPauseDelaysNoFeedAfterIt(t *testing.T) {
+	clock := outputClock{startedAt: time.Now()}
+	clock.setByteRate(0, 1)
+	require.Greater(t, clock.addBytes(1e6), 24*time.Hour)
+	clock.setByteRate(1e6, 0)
+	require.LessOrEqual(t, clock.addBytes(0), time.Second)
 }
