@@ -44,9 +44,10 @@ Each figure is one run. Subscribers have no [budget](recovery-budget.md) unless 
 |---|---|---|---|---|
 | Burst at 64%; limit 10 s | Before | Never | 19,327 in 50 s | 51 s |
 | | Whole chunks for each turn | 13 s | 1,211 | 9 s |
+| | Final, with the subscribers' budget | 11 s | 808 | 9 s |
 | Burst at 85%; limit 41 s | Whole chunks for each turn | Over 80 s | 2,860 | 37 s |
 | | Turns of 10 ms | Over 80 s | 3,413 | 22 s |
-| | That, with one turn in two for primaries | Never; the backlog tripled | | 37 s |
+| | That, with one turn in two for primaries | Never; the backlog doubled | | 37 s |
 | | That, with `bandwidth_mbit`, 3 kB for a handshake, and no credit for late timers | Never; links 45% used | 23,513 | 54 s |
 | | Handshakes as the kernel counts them, and 50 ms of credit (chosen) | 69 s; over 90 s with `bandwidth_mbit` | 3,362; 4,392 | 19 s; 18 s |
 | | With the subscribers' budget | 63, 73 and 78 s | 2,467; 3,089 | 18 s; 22 s |
@@ -54,7 +55,7 @@ Each figure is one run. Subscribers have no [budget](recovery-budget.md) unless 
 | 1.5 times that burst within 0.03 s | With the longer pause | 22 s | 1,944 | 13 s |
 | All relays cut off for 7 s, at 64% | With the longer pause | 31 s | 7,981 | 22 s |
 
-At 85% the first 10 s waste about 2,500 messages on 1,400 dials and their duplicates, and the tail is one relay that drew more primaries than the mean. In one such run with epochs of 120 s,
+The two rows that never drain ran at a load average of 170, which may explain them. At 85% the first 10 s waste about 2,500 messages on 1,400 dials and their duplicates, and the tail is one relay that drew more primaries than the mean. In one such run with epochs of 120 s,
 all five relays had their full pay for the two settled epochs, and no case opened. No run had a gap or a maintenance. A relay whose link lost 10% of its packets entered maintenance after 40 to 50 s, with and without the queue.
 
 | 500 streams, three alternating runs, with the subscribers' budget | 77964582 | Now |
@@ -74,6 +75,7 @@ That load has one subscriber for each stream. A wide fan-out was not timed; a wr
 | Peers never wait | Never | 100% |
 | Peers share the backups' turn in eight | 19 s | 94%, with delays of 2 to 3 s |
 | And a relay leaves a late peer while its publisher link is timely (chosen) | 42 s, before the longer pause, with 20,000 dropped packets | 89%, falling |
+| The same in the final code, with the subscribers' budget | 19 s | 77% |
 | And a relay whose own output waits follows no peer for lateness | 23 s | 89%, with 20 dials a second |
 
 These single runs rank only the first row. The third is kept because a peer's feed would otherwise fall ever further behind for an epoch. The cost is that a relay which is cut off from the publisher gets
