@@ -972,8 +972,8 @@ type Close struct {
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
 	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
-	// With COMPLETE, after a live Fetch: the relay has frames, and has not forgotten a batch of which a copy remains.
-	IsWitness     bool `protobuf:"varint,70,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
+	// With COMPLETE, after a live Fetch: the relay has no frame, or may have forgotten a batch of which a copy remains.
+	IsUnproven    bool `protobuf:"varint,70,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,9 +1029,9 @@ func (x *Close) GetHeadProof() []byte {
 	return nil
 }
 
-func (x *Close) GetIsWitness() bool {
+func (x *Close) GetIsUnproven() bool {
 	if x != nil {
-		return x.IsWitness
+		return x.IsUnproven
 	}
 	return false
 }
@@ -1490,14 +1490,14 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"\x91\x01\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\x93\x01\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProof\x12\x1d\n" +
-	"\n" +
-	"is_witness\x18F \x01(\bR\tisWitnessJ\x04\b\x04\x10\a\"G\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\x12\x1f\n" +
+	"\vis_unproven\x18F \x01(\bR\n" +
+	"isUnprovenJ\x04\b\x04\x10\a\"G\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12\x18\n" +

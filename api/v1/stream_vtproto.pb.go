@@ -304,7 +304,7 @@ func (m *Close) CloneVT() *Close {
 	r := new(Close)
 	r.Code = m.Code
 	r.Reason = m.Reason
-	r.IsWitness = m.IsWitness
+	r.IsUnproven = m.IsUnproven
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -786,7 +786,7 @@ func (this *Close) EqualVT(that *Close) bool {
 	if string(this.HeadProof) != string(that.HeadProof) {
 		return false
 	}
-	if this.IsWitness != that.IsWitness {
+	if this.IsUnproven != that.IsUnproven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1668,9 +1668,9 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsWitness {
+	if m.IsUnproven {
 		i--
-		if m.IsWitness {
+		if m.IsUnproven {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2302,7 +2302,7 @@ func (m *Close) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsWitness {
+	if m.IsUnproven {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4061,7 +4061,7 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsWitness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4078,7 +4078,7 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsWitness = bool(v != 0)
+			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,10 +52,10 @@ type connection struct {
 
 // refusal is an error that ends a connection with a specific close code.
 type refusal struct {
-	code      apiv1.CloseCode
-	reason    string
-	headProof wire.HeadProof
-	isWitness bool
+	code       apiv1.CloseCode
+	reason     string
+	headProof  wire.HeadProof
+	isUnproven bool
 }
 
 func newRefusal(code apiv1.CloseCode, format string, arguments ...any) *refusal {
@@ -68,7 +68,7 @@ func (r *refusal) Error() string { return r.reason }
 func newCloseFrame(cause error) *apiv1.Close {
 	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
 	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
-		frame.Code, frame.HeadProof, frame.IsWitness = refused.code, refused.headProof, refused.isWitness
+		frame.Code, frame.HeadProof, frame.IsUnproven = refused.code, refused.headProof, refused.isUnproven
 	}
 	return frame
 }

@@ -74,7 +74,7 @@ type streamView struct {
 	frameCount                        uint64
 	signedRoute                       *signedRoute
 	hasPublisher, isStalled, isClosed bool
-	isWitness                         bool
+	isUnproven                        bool
 }
 
 func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
@@ -83,7 +83,7 @@ func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
 	view.chunk, view.head, view.floor = st.log.ReadChunk(after, until), st.log.GetHead(), st.log.GetFloor()
 	view.emptyFrame, view.frameCount = st.log.GetEmptyFrame()
 	view.signedRoute, view.hasPublisher, view.isStalled, view.isClosed = st.signedRoute, st.hasPublisher, st.isStalled, st.isClosed
-	view.isWitness = st.refill.isComplete && view.frameCount > 0
+	view.isUnproven = !st.refill.isComplete || view.frameCount == 0
 	return view
 }
 
@@ -189,7 +189,7 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		f.shard.counters.HeartbeatCount++
 		f.sendFrames(view.emptyFrame)
 	case f.isPeer && f.isLive && !view.hasPublisher && (!f.isStalled || view.isClosed):
-		f.closeWithReason(&refusal{code: errNoPublisher.code, reason: errNoPublisher.reason, isWitness: view.isWitness})
+		f.closeWithReason(&refusal{code: errNoPublisher.code, reason: errNoPublisher.reason, isUnproven: view.isUnproven})
 	case len(f.queue) > 0:
 		f.sendFrames(f.queue[0].frame)
 		if f.queue = f.queue[1:]; len(f.queue) == 0 {

@@ -250,7 +250,7 @@ func (p *followedPeer) recordEndLocked(cause error) {
 	st.follower.removeStalledPeer(p.peer.GetRelayId())
 	closed, isClosed := errors.AsType[*relayclient.CloseError](cause)
 	hasAnswered := isClosed && closed.Code == errNoPublisher.code
-	if st.endRefillRequestLocked(p.peer.GetRelayId(), hasAnswered, hasAnswered && closed.IsWitness); hasAnswered {
+	if st.endRefillRequestLocked(p.peer.GetRelayId(), hasAnswered, hasAnswered && !closed.IsUnproven); hasAnswered {
 		st.follower.attempts.isPublisherAbsent = true
 		if !p.awaitsPublisher && st.dependsOnPeersLocked() && !errors.Is(cause, context.Canceled) {
 			st.startFollowingLocked(p.peer)

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/identity"
+	"github.com/streamjury/streamjury/internal/protocol/wire"
 	"github.com/streamjury/streamjury/internal/stream/relay"
 )
 
@@ -97,6 +99,24 @@ func TestRefilledRelayIsAWitnessOnlyOnceAMajorityOfWitnessesHasAnswered(t *testi
 		observer, ack := f.attachRun(0, nil)
 		observer.Close()
 		return ack.GetUnprovenRunId() == 0
+	})
+}
+
+// A peer of the fourth release sets no field of Close but its code.
+func TestPeersOfAnEarlierReleaseAreWitnesses(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	batch := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, 0, false).SignPayloads(f.getTime(), "last")
+	f.updateRoute(func(route *apiv1.StreamRoute) { // This peer is down.
+		route.Relays = append(route.Relays, &apiv1.RelayEndpoint{RelayId: 2, NodeKey: identity.GenerateKey().Public().Bytes(), Address: "127.0.0.1:1"})
+	})
+	for range 3 {
+		f.addScriptedPeer(batch, wire.EncodeControl(wire.TypeClose, &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_COMPLETE}))
+	}
+	f.advanceClockUntil(0, func(relay.Statistics) bool {
+		observer, ack := f.attachRun(0, nil)
+		observer.Close()
+		return ack.GetHead() > 0 && ack.GetUnprovenRunId() == 0
 	})
 }
 

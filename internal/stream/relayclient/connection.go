@@ -23,8 +23,8 @@ type CloseError struct {
 	Code   apiv1.CloseCode
 	Reason string
 	// HeadProof is not verified.
-	HeadProof wire.HeadProof
-	IsWitness bool
+	HeadProof  wire.HeadProof
+	IsUnproven bool
 }
 
 func (e *CloseError) Error() string {
@@ -76,7 +76,7 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	if err := frame.DecodeControl(&closeFrame); err != nil {
 		return nil, err
 	}
-	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof(), IsWitness: closeFrame.GetIsWitness()}
+	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof(), IsUnproven: closeFrame.GetIsUnproven()}
 }
 
 // readControl decodes the next frame, which must have expectedType, into body.
