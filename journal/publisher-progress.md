@@ -12,7 +12,7 @@ A publisher of thousands of streams had three fixed timeouts that measured durat
 
 ## Choice
 
-- **The ledger.** Each pass over the due streams starts with batches of 32, and sizes the next for 1 s at the rate of the last, at most doubling. One timer for the pass, which every answer resets, replaces the timeouts of the submission and of the read.
+- **The ledger.** Each pass over the due streams starts with batches of 32, and sizes the next for 1 s at the rate of the last, at most doubling. If 32 take over 0.5 s, [which may be latency](bugs/fixed/distant-ledger-delays-many-streams.md), the target is twice that time, up to 2.5 s. One timer for the pass, which every answer resets, replaces the timeouts of the submission and of the read.
 - **A relay.** A request without an answer is not repeated while its connection carries any stream's `Ack`, and an `Attach` not at all. A relay that follows the run without a gap is slow, not stalled, while such `Ack`s arrive.
 
 ## Measurements
@@ -47,4 +47,4 @@ These were reasoned, not built.
 | Count the 1 s that a start waits for further relays from their last `Ack` | One relay that answers only other streams could then hold a start for ever. |
 | Number the writes, to know exactly which request a relay has passed | An `Ack` names no write, so it needs a `Ping` after each. |
 
-A link whose rate falls to a fifth within one pass can still cause one false outage.
+A link whose rate falls to a fifth within one pass, or to half at the longest target, can still cause one false outage.

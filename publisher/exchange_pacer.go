@@ -11,8 +11,9 @@ import (
 const (
 	// minRunBatchSize is the size of the first batches, whose rate is unknown. maxRunExchanges of them take about 1 s at 1 Mbit/s.
 	minRunBatchSize = 32
-	// targetRequestTime is the duration for which a request is sized, so that only an outage causes a timeout.
-	targetRequestTime = publishercore.ProgressTimeout / 5
+	// These bound the duration for which a request is sized, so that only an outage causes a timeout.
+	minTargetRequestTime = publishercore.ProgressTimeout / 5
+	maxTargetRequestTime = publishercore.ProgressTimeout / 2
 )
 
 // exchangePacer divides the streams that need the ledger into batches, by the measured rate (journal/publisher-progress.md).
@@ -24,6 +25,8 @@ type exchangePacer struct {
 	mutex     sync.Mutex
 	remaining []*stream
 	batchSize int
+	// targetRequestTime follows the duration of the smallest batches, which may be all latency.
+	targetRequestTime time.Duration
 }
 
 func newExchangePacer(streams []*stream, onTimeout func()) *exchangePacer {
@@ -52,6 +55,9 @@ func (e *exchangePacer) recordExchange(streamCount int, duration time.Duration) 
 	e.recordProgress()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	size := int(targetRequestTime * time.Duration(streamCount) / max(duration, targetRequestTime/2))
+	if streamCount <= minRunBatchSize {
+		e.targetRequestTime = min(max(2*duration, minTargetRequestTime), maxTargetRequestTime)
+	}
+	size := int(e.targetRequestTime * time.Duration(streamCount) / max(duration, e.targetRequestTime/2))
 	e.batchSize = min(max(size, minRunBatchSize), runlog.MaxBatchSize)
 }

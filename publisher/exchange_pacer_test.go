@@ -35,3 +35,14 @@ func TestExchangesFitTheRateAndTimeOutOnlyInSilence(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchesGrowWhileTheirDurationIsLatency(t *testing.T) {
+	pacer := newExchangePacer(make([]*stream, 3016), func() {})
+	defer pacer.idleTimer.Stop()
+	var sizes []int
+	for batch := pacer.takeBatch(); len(batch) > 0; batch = pacer.takeBatch() {
+		pacer.recordExchange(len(batch), 1200*time.Millisecond)
+		sizes = append(sizes, len(batch))
+	}
+	require.Equal(t, []int{32, 64, 128, 256, 512, 1000, 1000, 24}, sizes)
+}
