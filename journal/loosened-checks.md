@@ -68,6 +68,20 @@ A check that permitted a broken promise was restored, and what then failed is an
 | 262 tests were deleted or renamed, with the vectors of wire 2 and 12 scripts | Up to 77964582 | **Six tests were ported,** and all pass. See [below](#deleted-tests) | Read |
 | Skips | | Upheld: none hides a failure, and CI installs `promtool`. In a shallow checkout the upgrade tests skip, and CI would still pass | Read every `t.Skip` |
 
+## Later changes of checks
+
+A tester that wrote none of these judged them.
+
+| Check | Commit | Verdict | Run |
+|---|---|---|---|
+| Four of eight seeds may eject a silent relay late | 4788177c | Kept to bound an [open bug](bugs/reported-silence-is-ejected-late.md); the audit's limit now holds in eight seeds, not one. **The bound is loose:** 8% of runs are late, a run is judged only up to its first late relay, and only the scenario's end limits the delay | Read |
+| `gaps` permits a second gap to a resumption after a restore | 787f3bee | Upheld: "a subscription that resumes" reports one while a restore's run is the last. Its 40 s date the cursor's message, not the resumption, so a later resumption from that cursor may also have two | Its two planted violations fail if the condition is widened |
+| `gaps` permits a gap at a start only while an earlier run may confirm | 04b99773 | Upheld, and stricter: it only adds conditions to an excuse, and changes no random draw | Its six planted violations |
+| `TestEndedServiceIsDatedOnce` publishes until 2 ms have passed | 2efcfdac | Upheld: only the set-up changed | Five passes |
+| The test of shared signatures repeats an unauthorized transfer of unknown outcome, and gives each query its own timeout | 614548ea | Upheld: the last answer must still be that refusal, and an acceptance still fails | Three passes |
+| The stale listing's issuer starts without the ledger, where it lost it | 24513032 | Upheld: the assertions are the same. `TestOnlyACurrentIssuerOverridesAStaleRevocation` still cuts a running issuer, and its answer reads the same flag | Three passes |
+| `TestPublisherWithAnOutdatedRouteConfirmsNoAddress` names the dialed address | 84a5cf45 | Upheld for present publishers. **A released one lost the guarantee:** with an outdated route it confirms a mistyped address, which is [the fix's stated cost](bugs/fixed/nat-address-is-never-confirmed.md), and has no test | It fails if the dialed address is ignored |
+
 ## Deleted tests
 
 These are the test and fuzz functions of befb9ec whose names 77964582 lacks. Each old body was read. So were about 50 successors; the others were judged by their names.
