@@ -51,6 +51,8 @@ Each figure is one run. Subscribers have no [budget](recovery-budget.md) unless 
 | | That, with `bandwidth_mbit`, 3 kB for a handshake, and no credit for late timers | Never; links 45% used | 23,513 | 54 s |
 | | Handshakes as the kernel counts them, and 50 ms of credit (chosen) | 69 s; over 90 s with `bandwidth_mbit` | 3,362; 4,392 | 19 s; 18 s |
 | | With the subscribers' budget | 63, 73 and 78 s | 2,467; 3,089 | 18 s; 22 s |
+| | Final | 74 s; over 80 s | 2,558; 2,586 | 21 s; 20 s |
+| | Final, with 31 turns in 32 for primaries. Not kept: within the noise, and a dead relay's subscribers would get 3% of a full link | 74 s; 51 s | 2,782; 2,589 | 21 s; 20 s |
 | The burst at 64% within 0.2 s | | 23 s | 2,014 | 19 s |
 | 1.5 times that burst within 0.03 s | With the longer pause | 22 s | 1,944 | 13 s |
 | All relays cut off for 7 s, at 64% | With the longer pause | 31 s | 7,981 | 22 s |
