@@ -15,6 +15,10 @@ Known issue (Congestion): A subscription without a publisher dials relays for ev
 - **Runs:** 2 of 2. **Control** (the publisher stays): 71 dials, on 109 descriptors.
 - **Trap:** a primary may hide the next run, so something must still ask other relays, or the ledger's record of runs.
 
-**Tried.** Nothing yet.
+**Tried.** The search now takes its dials from the client's [recovery budget](../recovery-budget.md), which spreads a watchlist's first round. The later pace stays, because no rule of the client can lower it enough:
+if one relay alone has the next run, each of the 11 others must be asked within the retention time of 300 s. That is 440 dials in the script's 120 s, where it allows 200.
+
+**Proposed, untested.** The route's `run_status` states that the last run has ended, and a subscription whose current grant says so searches rarely. A run confirms nothing before the ledger has it, so no confirmed message is
+at stake. Each start and end of a run would then change the route, and a page's grant would have to sign the status.
 
 **Test.** `limits/absent-publisher-keeps-dialing` in test/reproductions, an expected failure.
