@@ -72,7 +72,7 @@ So a search for a feed now has six dials at once, unless the last batches came a
 the bad runs were 7 and 8 of 48, two minutes later. After one of 40 s, which outlasts a heartbeat, it gains 8%. With real processes, 48 relays and 5,000 packets/s, it cut the connections from 71,000 to 41,000 in one run each, but both links stayed congested.
 Ending a live backup at once, deferring the first one, and sending no pings in congestion saved at most a tenth of the model's late deliveries, and were not kept. The price is that a slow stream's subscriber in a partition tries six relays every 5 s, not all within 3 s.
 
-The [pacing of dials in an overloaded process](overload.md) is still needed. Without it `overload.toml` delivered 77,000 and 87,000 a second at its highest load, against 110,000 and 107,000, and 120,000 before all of this; side by side on a shared machine.
+The [pacing of dials in an overloaded process](overload.md) was still needed, until the [recovery budget](recovery-budget.md#deletions). Without it `overload.toml` delivered 77,000 and 87,000 a second at its highest load, against 110,000 and 107,000, and 120,000 before all of this; side by side on a shared machine.
 
 ## After the loss of a publisher
 Each relay then declares a stall, and each subscription replaced its backup every 0.7 s until it had tried all: 10,000 handshakes a second in a tenth of the network. Now a backup that declares a stall beside a primary that does

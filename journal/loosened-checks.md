@@ -134,7 +134,7 @@ Four ported tests fail with a planted bug, and the juror's has a control. The te
 | `import-recreates-closed-stream` | `TestImportDoesNotRecreateAStreamThatIsClosedWhileItRuns` |
 | `large-watch-part-times-out` | `TestFirstViewArrivesAlthoughNoConnectionCarriesAllOfIt` |
 | `replay-lengthens-restart` | `TestRestartedRelayGetsRecentHistory` guards the order of the replay. No test limits a real link's rate |
-| `goodput-falls-under-overload` | Only its mechanisms, such as `TestDialsWaitOnlyWhileTheProcessIsOverloaded`. Goodput is a speed |
+| `goodput-falls-under-overload` | Only its mechanisms, such as `TestWatchlistRecoversFromACut`. Goodput is a speed |
 
 ## Limits that were documented after a failing run
 

@@ -14,7 +14,7 @@ and repairs, which caused lateness. [Earlier attempts](subscriber-overload.md) u
    slightly busy host adds little. No relay slows another stream.
 3. **An overloaded subscriber process handles events in the order of arrival,** two for each processor at a time. A timeout thus waits behind the frame that answers it, and the
    application does not wait behind thousands of readers.
-4. **It paces the dials that only suspect a relay,** while an event waits over 100 ms. A closed connection, a proven omission and a subscription's start dial at once.
+4. **It paces the dials that only suspect a relay,** while an event waits over 100 ms. A closed connection, a proven omission and a subscription's start dial at once. The [recovery budget](recovery-budget.md#deletions) has since replaced this.
 
 A page needs neither 3 nor 4: its event loop is already in order, and it has few subscriptions.
 

@@ -19,6 +19,8 @@ the replacement of a failing one, and the close of a link for a timeout. Evidenc
 | A relay that owes an answer and is silent on all links is exempt, until it is heard. Its timeout then quadruples for 100 s | A freeze or a partition must not wait. The end of the client's own outage cancels the dials in progress |
 | After such an outage, a silent link to a relay that answers again is redialed before a backup is tried | It is in TCP's backoff. A backup costs two dials, and the backlog twice |
 | A search in turn may use half of the capacity, and one dial for each relay | One search always fits, and many leave room for a failover |
+| Redials of a primary beside a live backup take only that half, and a replayed frame costs nothing | Otherwise a primary could empty the budget, and then withhold the client's other streams |
+| A dial in the client's own queue keeps its turn | Its timeouts made [mass joins](bugs/fixed/mass-join-on-full-processors.md) slow |
 | No request waits beyond a tenth of the retention time, and no search beyond its former pace | Other subscriptions cannot starve one until its messages are evicted |
 
 The auditors' `Link` has no budget. A relay can tell a subscriber with an empty budget from an auditor only by leaving a ping unanswered for 5 s, which fails a sample.
@@ -36,9 +38,30 @@ Each row adds to the one above, and is one run on a machine whose load was 80 to
 | A redial after a timeout also defers the backup | | 24; 887 | |
 | The redial only after an outage, or with half of the budget spent | 7; 525 | 29; 905 | |
 | The redial only after an outage | | 23; 795 | 19; 1,792 |
+| **Chosen:** the longest wait and the last rules, with [the relay's queue](relay-output-queue.md) | 8 and 7; 598 and 623 | 26 and 28; 857 and 845 | 13; 941 |
+
+At 80% load the relays' limit is 28 s. They drained in 44 s, and in another run in 60 s, **which misses twice the limit.** A relay that queues its output answers handshakes promptly, so the backups of late primaries are refunded: about one dial for each subscription.
+
+Against 77964582, alternately, with 500 streams and a load of 55 to 125. The first run of the new version preceded the rule on a primary's redials.
+
+| | 77964582 | With the budget |
+|---|---|---|
+| Freeze, p99 in s | 2.88; 2.85; 2.85 | 2.86; 2.87; 2.88 |
+| Kill, longest delay in s | 2.64; 0.25; 0.13 | 0.21; 0.12; 0.58 |
+| One relay at 0.3 Mbit/s, p99 in s | 4.2; 2.6; 1.5 | 2.8; 2.4; 3.1 |
+| The same, longest delay in s | 15; 6; 15 | 13; 16; 18 |
+| Deliveries for each CPU-second of `subscribe` | 17,938; 8,637; 8,521 | 9,799; 10,709; 7,957 |
+
+That load hides any difference in CPU time. In a benchmark of the core alone, the budget added 0.1 to 0.5 µs to a frame.
 
 **Why the budget alone was slow.** The link was only 77% full while it drained. `ss` showed 306 connections in their fourth backoff, 143 in their fifth and 75 in their sixth. Linux rounds long timers, so
 they retransmit in bursts, half of which the queue drops, and the link is idle between the bursts. A new connection is the only cure, and 5% paid for six a second.
+
+## Deletions
+The [pacing of dials in an overloaded process](overload.md) is gone. `overload.toml` made 13,500 and 13,710 connections without it, and 15,376 and 11,544 with it; with `separate_clients`, 21,231 against 21,530.
+The core was shared, so the rates of those runs show nothing.
+
+[The timeouts after slow answers](crowded-hosts.md) stay. Without them all six cases of `TestCrowdRecoversFromCongestion` fail, because separate devices share no budget.
 
 ## Tried and not kept
 | Option | Result |
@@ -47,10 +70,13 @@ they retransmit in bursts, half of which the queue drops, and the link is idle b
 | Always redial a silent link first | With one relay at 0.3 Mbit/s the p99 was 10.6 s, and 9.2 s with the redial at half of the budget. It is 4.2 s now, and was 2.0 and 4.4 s before; one run each |
 | Charging exempt dials up to an eighth of the capacity, or all of it | 35 s at 85% for both, under a load of 290 |
 | A longest wait of 30 s | The waits alone are 3.3 dials a second for 100 streams, which was more than the model's spare capacity |
+| A debt of up to the capacity | No clear gain in the model at 85% |
+| No backup for the second after a primary has recovered, unless one is live | It saved 13% of the relays' dials at 80% (1,951 against 2,216 in 50 s), and no time. But one case of `TestCrowdRecoversFromCongestion` then had 104 dials, where it allows 99. Other seeds exceed that without any budget |
 | Exempting a dial beside an overdue backup only after the primary's timeout | No change beyond the seeds' in the model of separate devices |
 
 **Wrong guesses.** That a share of the bytes would be the only signal needed. That the budget would help separate devices: their only link is silent, so their dials are exempt, and the model's counts did not change.
 
 ## Limits
 - While other subscriptions keep the budget empty, a relay that answers pings and withholds a stream holds it for up to a tenth of the retention time. A busy stream's history can be shorter than that.
+- The [search for an absent publisher](bugs/absent-publisher-keeps-dialing.md) never ends.
 - The model's watchlist does not recover at 85%. Its TCP sends a whole backlog as one segment, which blocks the queue; that this is the cause was not shown.

@@ -1,21 +1,6 @@
 package subscriber
 
-import (
-	"context"
-	"runtime"
-	"time"
-
-	"golang.org/x/time/rate"
-
-	"github.com/streamjury/streamjury/internal/platform/retry"
-)
-
-const (
-	// overloadDelay is the wait for a turn from which this process may itself be why a relay seems slow.
-	overloadDelay = 100 * time.Millisecond
-	// overloadedDialRate bounds the dials a second that only suspect a relay, in an overloaded process.
-	overloadedDialRate = 5
-)
+import "runtime"
 
 // processGate is shared by all clients, as the processors are.
 var processGate = newEventGate(2 * runtime.GOMAXPROCS(0))
@@ -25,11 +10,10 @@ var processGate = newEventGate(2 * runtime.GOMAXPROCS(0))
 // (journal/overload.md).
 type eventGate struct {
 	slots chan struct{}
-	dials *rate.Limiter
 }
 
 func newEventGate(slotCount int) *eventGate {
-	return &eventGate{slots: make(chan struct{}, slotCount), dials: rate.NewLimiter(overloadedDialRate, overloadedDialRate)}
+	return &eventGate{slots: make(chan struct{}, slotCount)}
 }
 
 func (g *eventGate) acquireSlot() { g.slots <- struct{}{} }
@@ -41,22 +25,6 @@ func (g *eventGate) acquireLastSlot() {
 }
 
 func (g *eventGate) releaseSlot() { <-g.slots }
-
-// waitForSpareTime returns once the process is not overloaded, or it is the dial's turn at overloadedDialRate, or mayWait
-// returns false.
-func (g *eventGate) waitForSpareTime(ctx context.Context, mayWait func() bool) error {
-	for mayWait() {
-		startedAt := time.Now()
-		g.acquireLastSlot()
-		if g.releaseSlot(); time.Since(startedAt) < overloadDelay || g.dials.Allow() {
-			break
-		}
-		if err := retry.Sleep(ctx, retry.AddJitter(time.Second)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // lockWithSlot locks the subscription for a holder of a slot, and reports whether that still has it. No slot is held during a wait
 // for the application or its logger.

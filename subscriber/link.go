@@ -121,15 +121,6 @@ func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *l
 			s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkDequeued})
 		}
 	}
-	mayWait := func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.core.IsPrimaryOnlySlow()
-	}
-	setQueued(true)
-	if err := processGate.waitForSpareTime(ctx, mayWait); err != nil {
-		return err
-	}
 	if err := s.client.dials.acquireSlot(ctx, handshake, target, setQueued); err != nil {
 		return err
 	}

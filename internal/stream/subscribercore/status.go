@@ -49,10 +49,3 @@ func (s *Subscription) GetStatus() Status {
 	}
 	return status
 }
-
-// IsPrimaryOnlySlow reports whether nothing but the silence or lateness of a connected primary calls for another relay. An
-// overloaded host causes both itself.
-func (s *Subscription) IsPrimaryOnlySlow() bool {
-	fault := s.feeds.primaryFault
-	return (fault == FaultSilence || fault == FaultLate) && len(s.relays) > 0 && s.relays[0].isOpen() && s.start.isFixed && !s.order.hasMissing() && !s.isClosed()
-}

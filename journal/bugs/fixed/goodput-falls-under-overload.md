@@ -33,4 +33,4 @@ no burst. One run each. By reading, one stream's relays could also delay every s
 
 **Fix.** Relays measure and state their queue delay, which a pause does not raise, and publishers lengthen their batches with it. [overload](../../overload.md) has the design and the figures.
 
-**Tests.** `TestBatchesLengthenWithTheDelayOfMostRelaysUpToHalfTheDeadline` in internal/stream/publishercore, `TestDialsWaitOnlyWhileTheProcessIsOverloaded` in subscriber, and `scenarios/overload.toml`.
+**Tests.** `TestBatchesLengthenWithTheDelayOfMostRelaysUpToHalfTheDeadline` in internal/stream/publishercore, `TestWatchlistRecoversFromACut` in internal/stream/subscribercore, and `scenarios/overload.toml`.
