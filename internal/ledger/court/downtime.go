@@ -92,10 +92,13 @@ func (c *rules2) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 }
 
 // listDowntime returns copies of the periods that count toward the relay's ejection. An outage is known to be shared
-// only some time after it began, so all periods from before the last one are excused.
+// only some time after it began, so all periods from before the last one are excused. Before rules 5 it changes the state, so no query may call it.
 func (c *rules2) listDowntime(relayID protocol.RelayID) (periods []*apiv1.DowntimePeriod) {
-	for _, period := range c.pruneRecord(relayID).GetDowntime() {
-		if period.StartedAtMs > int64(c.ledger.GetLastSharedOutageTime(relayID)) {
+	if c.rulesVersion < 5 {
+		c.pruneRecord(relayID)
+	}
+	for _, period := range c.records[relayID].GetDowntime() {
+		if !c.isExpiredDowntime(period) && period.StartedAtMs > int64(c.ledger.GetLastSharedOutageTime(relayID)) {
 			periods = append(periods, period.CloneVT())
 		}
 	}

@@ -50,11 +50,13 @@ func (c *Court) pruneRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
 		}
 		record.CaseTimesMs = slices.DeleteFunc(record.CaseTimesMs, isExpired)
 		record.SuspensionTimesMs = slices.DeleteFunc(record.SuspensionTimesMs, isExpired)
-		record.Downtime = slices.DeleteFunc(record.Downtime, func(period *apiv1.DowntimePeriod) bool {
-			return c.now.Sub(protocol.Timestamp(period.StartedAtMs)) > GetDowntimeWindow(c.rulesVersion, c.epochLength)
-		})
+		record.Downtime = slices.DeleteFunc(record.Downtime, c.isExpiredDowntime)
 	}
 	return record
+}
+
+func (c *Court) isExpiredDowntime(period *apiv1.DowntimePeriod) bool {
+	return c.now.Sub(protocol.Timestamp(period.StartedAtMs)) > GetDowntimeWindow(c.rulesVersion, c.epochLength)
 }
 
 func (c *Court) ensureRecord(relayID protocol.RelayID) *apiv1.CourtRecord {

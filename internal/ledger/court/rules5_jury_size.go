@@ -59,8 +59,7 @@ func (c *rules4) fitSeatMessages(waiting *apiv1.Case, confirming *apiv1.Panel, s
 
 // wouldDelayFollowUp reports whether a jury that should lengthen the window has waited so long that it would still run when the window opens.
 func (c *rules4) wouldDelayFollowUp(waiting *apiv1.Case) bool {
-	confirming, window := getLastConfirmingJury(waiting), c.getFollowUpWindow(waiting)
-	return c.rulesVersion >= 5 && confirming != nil && c.precedesWindow(waiting) && !window.IsTooShortFor(0, c.epochLength) &&
+	return c.rulesVersion >= 5 && getLastConfirmingJury(waiting) != nil && c.precedesWindow(waiting) && !c.getFollowUpWindow(waiting).IsTooShortFor(0, c.epochLength) &&
 		uint64(c.sealedRound) > waiting.QueuedRound+c.countRounds(c.epochLength/4)
 }
 

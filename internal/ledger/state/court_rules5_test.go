@@ -124,3 +124,19 @@ func TestSentinelLearnsThatJurorsSeeTheLoss(t *testing.T) {
 	n.runAudits(epochLength / 2)
 	require.True(t, n.GetAuditTarget(n.accusedID).IsSeenByJurors)
 }
+
+// A ledger outage lets a confirmation expire in a seal that advances no case.
+func TestQueryOfTheAuditAllowanceChangesNoState(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{downPercent: 30})
+	n.MustSubmit(service, newPartialLossRecord(n.accusedID, 0))
+	for len(n.getOpenCase().Panels) < 2 {
+		n.runAudits(time.Second)
+	}
+	for returnedAt := n.GetTime().Add(20 * epochLength); n.GetTime() < returnedAt; n.Reveal() {
+		n.Seal(returnedAt)
+		expected := n.GetHash()
+		n.GetAuditAllowance(1)
+		require.Equal(t, expected, n.GetHash())
+	}
+}
