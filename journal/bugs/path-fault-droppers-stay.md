@@ -2,7 +2,7 @@
 
 Status: open
 
-Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: in the trials 2% of them at full scale and exactly 10% loss, and a third or more when 5% of the relays do so at once; 16 relays in the full-scale run on real machines, three of which failed 95% of their deliveries; and most in small networks or with short epochs.
+Known issue (Droppers): A relay that is late, silent or refuses for a part of its traffic can outlast three epochs: in the trials about 3% of them at exactly 10% loss, and a quarter when 5% of the relays do so at once; 16 relays in the full-scale run on real machines, three of which failed 95% of their deliveries; and most in small networks or with short epochs.
 
 **Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
 
@@ -38,5 +38,7 @@ The relay without a case may have had no subscriber, and was then never sampled;
 **With the real issuer and [the budget for waves](../audit-waves.md),** it is 176 of 180 at full scale, and 91 of 150 with 30 at once.
 
 **With [fewer spenders](../audit-spenders.md),** it is 176 of 180 at full scale, and 102 of 150 with 30 at once.
+
+**With true liars** it was 25 of 36 at 10% loss and 38 of 180 with 30 at once. The [sequential search](../sequential-search.md) and [sized juries](../jury-sizes.md) give 35 and 138. The pool is empty at the end of such a wave.
 
 **On [196 machines](../full-scale.md#the-second-run-of-three-epochs)** 16 of 149 stayed. Three close every subscription whose key is old (`close_old/key_age`). Each had two juries of 48 messages a seat, in which most seats abstained; start there.

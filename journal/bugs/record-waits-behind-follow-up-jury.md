@@ -10,6 +10,6 @@ Known issue (Droppers): A sentinel's record of declared loss can wait for minute
 
 **Effect.** The record's confirmation, and its deduction, come late. No run has shown that this delays an ejection, and no flag storm causes it.
 
-**Possible fix.** Draw the record's jury beside the running one. It was not tried.
+**Possible fix.** Draw the record's jury beside the running one. It was not tried: votes, deadlines and released jurors all assume that the last panel is the only live one. None of 39 misses that were traced in `full.toml` and `mixed-300` waited for this.
 
 **Test.** `TestRecordGetsAJuryDuringAFollowUp` in internal/ledger/state, an expected failure. The simulator reports the wait as `follow_up_wait_max_s`.

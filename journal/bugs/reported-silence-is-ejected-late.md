@@ -15,6 +15,7 @@ Known issue (Droppers): With epochs of 40 s, about 2% of silent relays outlast t
 | 77964582 | 19 | 102 s, 140 s |
 | 03eb5fd5 | 5 | 102 s, 137 s |
 | 9f612f35 | 9, in 8 runs | 102 s, 137 s |
+| With the [sequential search](../sequential-search.md) and [commitments](../jury-sizes.md) | 8 runs | Not recorded; one took over 150 s |
 
 **Cause.** The first accusation takes at least 19 s. The ejection follows the first jury's draw by at least 75 s, because the last jury must count after an excused outage.
 That leaves about 25 s, and each of three delays can exceed it. Each explains three of the nine.
@@ -24,6 +25,8 @@ That leaves about 25 s, and each of three delays can exceed it. Each explains th
 | The first jury waits for the pool | 45, 49 | In seed 45 the pool held 2,141 of 8,297 messages after two draws, and follow-up juries needed 1,555 of those. The next juries cost 1,049 each, and waited 8 s and 15 s |
 | The sentinel accuses after 42 to 52 s | 1, 23, 70 | Not traced further |
 | Seats vote innocent although all of their samples have failed | 12, 38, 94 | The least seat affords three to seven silent samples, and `missCount` thins their failures to fewer than its two misses. In seed 38 nine such seats made a fourth jury necessary |
+
+With commitments no first jury waits for the pool. In five of the eight runs, five to seven seats of some jury voted innocent on a relay that sent nothing, and cost a further jury or its time.
 
 **Not tried.** The reserve keeps follow-up juries inside their windows, the least budget keeps P4, and the thinning is the bound of P2. A change to any of them needs the trials at full scale.
 [Without reports](unreported-silence-is-ejected-late.md) more relays are late.
