@@ -48,6 +48,8 @@ Seeds 7201 and 7202, both with true liars. The second column has this search and
 `full.toml` gains nothing. Of its 24 misses, 9 were never accused: two each of `sample_aware`, `on_off`, `old_subscriptions` and `maintenance_early`, and one skipper of few keys. Most others were accused after 500 s,
 or lost a follow-up to its partition, or to the outage at 1,258 s, which empties the pool. No run ejected an honest relay, nor did each `honest-*` and `outage-*` experiment on seeds 7101 and 7102.
 
+At full scale, on seeds 7301 and 7302, `full.toml` had 287 of 300. The misses were three `sample_aware`, two each of `late/periodic`, `hot_streams`, `old_subscriptions` and skips of few keys, and one each of `declared_gaps` and `maintenance_early`.
+
 ## What failed
 
 - **One account for all tests.** In the prototype `liars` took 569 s at the median.
