@@ -18,6 +18,9 @@ of which 31,000 reached a relay. The first guess, late heartbeats, explains at m
 **Fix.** A queued dial of a feed keeps its turn. Its backups, and the timeouts of dials that have left the queue, need the budget. All then joined in 60 s, in two runs, with 61,000 and 66,000 connections.
 Relays' feeds from their peers made 35,000 of the former, and subscribers 24,000. Between the runs before and after, relays also began to give peers' feeds only a share of a full uplink.
 
+**Unconfirmed.** Every run shared its four processors with other work: the machine's load was 150 to 180 before the fix, and 110 to 130 after it. At a load of 180 to 310 even the control failed, in three of three runs
+with 126,000 to 143,000 connections. So both runs need repeating on idle processors, and a network far beyond its processors still makes that many connections.
+
 **Cost.** None is known. A relay that accepts no handshake still ends the wait.
 
 **Test.** `TestSearchScenarios/join_keeps_its_turn_in_the_queue_of_dials` in internal/stream/subscribercore, and `limits/mass-join-on-full-processors` in test/reproductions.
