@@ -142,7 +142,7 @@ func (j *Juror) addDuty(now time.Time, update CaseUpdated) *duty {
 	added := &duty{seat: &seat{juror: j, record: record, panel: panel, panelIndex: len(record.GetPanels()) - 1}}
 	switch {
 	case panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD:
-		added.startSamples(now, &confirmationPolicy, update.Deadline)
+		added.startSamples(now, selectRecordPolicy(record, panel), update.Deadline)
 		added.task = &recordTask{seat: added.seat}
 	case panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING:
 		added.startSamples(now, &screeningPolicy, update.Deadline)

@@ -1,39 +1,90 @@
 package audit
 
 import (
+	"math"
+	"slices"
 	"time"
 
-	"gonum.org/v1/gonum/stat/distuv"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
+
+// journal/slashing.md has the ablations of these numbers. None of them affects a seat's error.
+const (
+	// skipBet is the part of the e-value that a sample without skips loses.
+	skipBet = 0.15
+	// minRecordMessages is the least mean content of a sampled window. A skip shows only with the next frame.
+	minRecordMessages = 1.5
+	// clearingFrameCount batches without any skip end a seat, so that a relay which serves its jurors is ejected little later.
+	clearingFrameCount = 64
+)
+
+// selectRecordPolicy returns the policy that the budget of a seat on a record affords.
+func selectRecordPolicy(record *apiv1.Case, panel *apiv1.Panel) *policy {
+	if record.GetRulesVersion() >= 5 && panel.GetSeatMessageBudget() >= rules.LeastObservingSeatMessages {
+		return &observationPolicy
+	}
+	return &confirmationPolicy
+}
+
+// isRecordSeat reports whether p is a result of selectRecordPolicy.
+func (p *policy) isRecordSeat() bool { return p == &confirmationPolicy || p == &observationPolicy }
+
+// getRecordWindow returns the window of a seat on a record.
+func (p *policy) getRecordWindow() windowClass {
+	if p == &observationPolicy {
+		return windowClass{meanMessages: 12, maxEpochs: 0.04}
+	}
+	return windowClass{meanMessages: windowClasses[freshSampler].meanMessages, maxEpochs: p.durationEpochs}
+}
 
 // recordTask votes a sentinel's charge once the juror has sampled the accused. The samples decide only whether the
 // accused is slashed, because a relay that recognizes jurors serves them.
 type recordTask struct {
 	*seat
+	// samples are in the order of their opening. factors holds what each multiplies the e-value by, and its least value until the sample ends.
+	samples []*Sample
+	factors []float64
 	// These sum the ended samples.
-	endedCount            int
-	frameCount, skipCount float64
+	endedCount int
+	frameCount float64
+	skips      []skippedRun
+}
+
+// skippedRun identifies a run of lost messages by the last one before it. They were due between startAt and endAt.
+type skippedRun struct {
+	streamID       uint32
+	after          protocol.Sequence
+	startAt, endAt time.Time
 }
 
 func (t *recordTask) handleEvent(now time.Time, event Event) {
-	ended, isEnded := event.(SampleEnded)
-	if !isEnded || ended.Sample.sampler.suspect != t.suspect {
+	for _, action := range t.juror.actions {
+		if opened, isOpening := action.(RunSample); isOpening && opened.Sample.sampler.suspect == t.suspect {
+			t.samples, t.factors = append(t.samples, opened.Sample), append(t.factors, 1-skipBet)
+		}
+	}
+	ended, _ := event.(SampleEnded)
+	index := slices.Index(t.samples, ended.Sample)
+	if index < 0 {
 		return
 	}
 	t.endedCount, t.frameCount = t.endedCount+1, t.frameCount+ended.Sample.delivered.frames
-	if ended.Sample.getLoss(classRelay) > 0 { // The ballot lists no other sample as a miss.
-		t.skipCount += ended.Sample.skipCount
+	for _, skip := range ended.Sample.skips {
+		if ended.Sample.getLoss(classRelay) > 0 && !t.repeatsSkip(skip) { // The ballot lists no other sample as a miss.
+			t.skips = append(t.skips, skip)
+			t.factors[index] += skipBet / (ended.Sample.skipCount + ended.Sample.delivered.frames) / t.getAllowedShare()
+		}
 	}
-	if t.voteAt.IsZero() || t.hasExcessSkips() {
+	if t.voteAt.IsZero() || t.hasExcessSkips() || len(t.skips) == 0 && t.frameCount >= clearingFrameCount {
 		t.voteAt = now
 	}
 }
 
 func (t *recordTask) selectBallot(now time.Time) *apiv1.CastVote {
-	if !isDue(now, t.getVoteTime()) {
+	isSpent := t.endedCount > 0 && !t.hasOpenSamples() && t.budget.getBalance() < t.samplers[freshSampler].meanCost.messages
+	if !isDue(now, t.getVoteTime()) && !isSpent {
 		return nil
 	}
 	ballot := t.newBallot(now, apiv1.Finding_FINDING_GUILTY, proof{})
@@ -56,13 +107,56 @@ func (t *recordTask) canSample() bool {
 	return t.target == nil || len(t.streams) > 0 && t.samplers[freshSampler].meanCost.messages+exchangeMessages <= t.budget.capacity
 }
 
-// hasExcessSkips reports whether a relay that spends its whole allowance at random on the sampled stream would show as
-// many skips with a probability below that of a juror's wrong vote.
-func (t *recordTask) hasExcessSkips() bool {
-	if t.skipCount == 0 || len(t.streams) == 0 {
-		return false
+// getAllowedShare returns the loss of a relay that spends its whole allowance on the sampled streams.
+func (t *recordTask) getAllowedShare() float64 {
+	var sampledDeliveries float64
+	for _, stream := range t.streams {
+		sampledDeliveries += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
 	}
-	streamDeliveries := max(1, float64(t.streams[0].GetMessagesPerEpoch())*float64(t.streams[0].GetSubscriberCount()))
-	allowedShare := unreportedGrowth * rules.AllowedLoss * max(1, t.deliveries/streamDeliveries)
-	return distuv.Poisson{Lambda: allowedShare * (t.frameCount + t.skipCount)}.Survival(t.skipCount-1) <= 1.0/jurorThreshold
+	return unreportedGrowth * rules.AllowedLoss * max(1, t.deliveries/max(1, sampledDeliveries))
+}
+
+// hasExcessSkips reports whether the samples refute a relay that spends its allowance at random times, on any streams and subscriptions. A sample's
+// stream is drawn in proportion to its deliveries, so for such a relay each factor has a mean of at most 1, and Ville's inequality bounds their
+// product. That needs the order of the openings, because the samples of fast streams end first.
+func (t *recordTask) hasExcessSkips() bool {
+	maxError, product := 1.0/jurorThreshold, 1.0
+	if t.policy == &observationPolicy {
+		if maxError = rules.ObservationError; t.mayBeOneBurst() {
+			return false
+		}
+	}
+	for _, factor := range t.factors {
+		if product *= factor; product*math.Pow(maxError, min(t.countSeats(), maxThresholdSeats)) >= 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// repeatsSkip reports whether another sample has shown skip, because a poor link loses a batch for all subscriptions. A seat with
+// confirmationPolicy sees too few distinct batches to leave any out.
+func (t *recordTask) repeatsSkip(skip skippedRun) bool {
+	return t.policy == &observationPolicy && slices.ContainsFunc(t.skips, func(seen skippedRun) bool { return seen.streamID == skip.streamID && seen.after == skip.after })
+}
+
+// mayBeOneBurst reports whether a relay that spends its whole allowance at once could have caused every skip.
+func (t *recordTask) mayBeOneBurst() bool {
+	if len(t.skips) == 0 {
+		return true
+	}
+	lastStart := slices.MaxFunc(t.skips, func(a, b skippedRun) int { return a.startAt.Compare(b.startAt) }).startAt
+	firstEnd := slices.MinFunc(t.skips, func(a, b skippedRun) int { return a.endAt.Compare(b.endAt) }).endAt
+	return lastStart.Sub(firstEnd) <= scaleDuration(t.juror.config.EpochLength, unreportedGrowth*rules.AllowedLoss)
+}
+
+// selectRecordStreams returns the fastest of streams, and those that are fast enough for class.
+func selectRecordStreams(streams []*apiv1.AuditStream, class windowClass) []*apiv1.AuditStream {
+	var maxRate uint64
+	for _, stream := range streams {
+		maxRate = max(maxRate, stream.GetMessagesPerEpoch())
+	}
+	return slices.DeleteFunc(streams, func(stream *apiv1.AuditStream) bool {
+		return float64(stream.GetMessagesPerEpoch()) < min(float64(maxRate), minRecordMessages/class.maxEpochs)
+	})
 }

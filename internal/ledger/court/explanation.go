@@ -26,7 +26,7 @@ func ExplainCase(record *apiv1.Case) string {
 		if tally := CountVotes(panel); tally.ChronicallyUnavailable > tally.Guilty {
 			return "The jury ejected the relay for more downtime than is excused. It forfeits its held pay and its bond, and keeps its stake."
 		}
-		return "The jury ejected the relay, which forfeits its held pay and its bond. No majority saw loss first-hand, so it keeps its stake."
+		return "The jury ejected the relay, which forfeits its held pay and its bond. Too few seats saw loss first-hand, so it keeps its stake."
 	case apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED:
 		return "The jury ejected the relay for dropping. It forfeits its held pay, its bond and the slashed amount."
 	}

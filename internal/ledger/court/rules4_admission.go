@@ -86,7 +86,7 @@ func (c *rules4) getCountingStartMs(waiting *apiv1.Case) int64 {
 // requestPanel returns false while no panel could examine the accused.
 func (c *rules4) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 	if selectRecord(waiting) != nil {
-		return c.rules2.requestPanel(waiting)
+		return c.requestRecordPanel(waiting)
 	}
 	request, countingMessages := c.requestSampling(waiting), c.getCountingSeatMessages(waiting)
 	// In a small network a jury on downtime costs less than its screening.

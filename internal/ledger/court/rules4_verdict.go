@@ -105,7 +105,8 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 	}
 	isRepeated := !openCase.SharedOutage && tally.ChronicallyUnavailable > 0 && tally.Guilty+tally.ChronicallyUnavailable >= rules.ConfirmingSeats &&
 		len(c.listDowntime(protocol.RelayID(openCase.AccusedId))) > 0
-	isSlashUndecided := tally.ObservedLoss < majority && tally.ObservedLoss+tally.Pending >= majority
+	slashingSeats := c.getSlashingSeats(openCase, panel)
+	isSlashUndecided := tally.ObservedLoss < slashingSeats && tally.ObservedLoss+tally.Pending >= slashingSeats
 	switch {
 	case isRepeated && tally.Guilty < guiltySeats && !isSlashUndecided && c.awaitsKeepalive(openCase, panel, tally):
 		if panel.DeadlineRound > uint64(c.sealedRound) { // An overdue panel is evaluated in each round.
@@ -113,7 +114,7 @@ func (c *rules4) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Ta
 			c.markChanged(openCase)
 		}
 	case (tally.Guilty >= guiltySeats || isRepeated) && !isSlashUndecided:
-		c.closeCase(openCase, selectEjection(tally, majority))
+		c.closeCase(openCase, selectEjection(tally, slashingSeats))
 	case tally.Innocent >= majority && panel.Kind != followUpJury:
 		c.concludeCase(openCase, apiv1.Verdict_VERDICT_ACQUITTED)
 	case tally.Innocent >= majority:

@@ -86,9 +86,9 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	}
 }
 
-// selectEjection slashes only when a majority saw the loss first-hand, so that a sponsor's record alone takes no stake.
-func selectEjection(tally Tally, majority int) apiv1.Verdict {
-	if tally.ObservedLoss >= majority {
+// selectEjection slashes only when slashingSeats saw the loss first-hand, so that a sponsor's record alone takes no stake.
+func selectEjection(tally Tally, slashingSeats int) apiv1.Verdict {
+	if tally.ObservedLoss >= slashingSeats {
 		return apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED
 	}
 	return apiv1.Verdict_VERDICT_EJECTED

@@ -44,7 +44,7 @@ func EndBucketTick(spent uint64, minimums []uint64) (uint64, []uint64) {
 const (
 	ScreeningSeatMessages = 160
 	JurySeatMessages      = 1100
-	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs.
+	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs. Rules 5 have ObservingSeatMessages.
 	RecordSeatMessages = 60
 	// SurveyMessages pays for a handshake with each control relay, and ConnectionSeatMessages for as many with the accused.
 	SurveyMessages         = 2 * ControlRelayCount

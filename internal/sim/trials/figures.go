@@ -179,6 +179,12 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 			{Measure: label + ": ejection p50", Dropper: label, Column: "p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},
 			{Measure: label + ": ejection p99", Dropper: label, Column: "p99", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.99), Target: p99Target},
 		}
+		if e.minSlashedShare > 0 {
+			figures = append(figures, Figure{
+				Measure: label + ": slashed", Unit: UnitPercent, Target: newMinTarget(e.minSlashedShare),
+				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return dropper.IsSlashed }),
+			})
+		}
 	}
 	if len(remaining) == 0 {
 		return figures

@@ -1,0 +1,30 @@
+package court
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol/rules"
+)
+
+// requestRecordPanel pays the seats on a record of skips to observe them, from rules 5 on. It leaves what follow-up juries need,
+// because no promise needs a slash.
+func (c *rules4) requestRecordPanel(waiting *apiv1.Case) (panelRequest, bool) {
+	request, isReady := c.rules2.requestPanel(waiting)
+	if waiting.RulesVersion < 5 || selectRecord(waiting).Record.Charge != apiv1.Charge_CHARGE_DROPPING {
+		return request, isReady
+	}
+	affordable := c.convertToMessages(c.getAvailable(c.getFollowUpReserve())) / uint64(c.parameters.JurySize)
+	// admitPanel refuses a budget that takes the panels' whole capacity.
+	request.seatMessages = min(c.scaleSeatMessages(waiting, rules.ObservingSeatMessages), affordable, c.getPanelCapacity()/uint64(c.parameters.JurySize+1))
+	if request.seatMessages < c.scaleSeatMessages(waiting, rules.LeastObservingSeatMessages) {
+		request.seatMessages = voteMessages
+	}
+	return request, isReady
+}
+
+// getSlashingSeats returns the number of seats that must observe the loss themselves for a slash.
+func (c *rules4) getSlashingSeats(openCase *apiv1.Case, panel *apiv1.Panel) int {
+	if openCase.RulesVersion >= 5 && panel.Task == taskConfirmRecord {
+		return rules.ObservingSeats
+	}
+	return c.getMajority()
+}
