@@ -18,9 +18,7 @@ On bursty streams the same holds for `on_off` droppers. Among 300 relays with 60
 time, 73 of 192 that lost 12% were ejected in time, with audit messages at 0.83%. A sample fails only if a burst and a period of loss
 meet in its window, which about one in forty does. With over four times the audit traffic, 81 of 96 were ejected.
 
-The unchanged relay can do the same with a low `bandwidth_mbit`, because it spares the limited tickets with which every sample starts. On real processes, with
-8 relays, a sentinel and 20 s epochs, one with bandwidth for a single subscription made an eighth of another's deliveries. It passed all 18 samples
-of seven epochs, and had no case. It kept all of its pay where no account was billed. With every account billed, it kept 17% in the first epoch and 1% in each of the next five.
+The unchanged relay can do the same with [a low `bandwidth_mbit`](low-bandwidth-escapes-samples.md).
 
 **Tried and failed.** All in virtual time.
 
