@@ -26,7 +26,7 @@ A check that permitted a broken promise was restored, and what then failed is an
 | Check | Commit | Verdict | Run |
 |---|---|---|---|
 | 3 of 32 seeds may miss a dropper of 30% of a fast stream | 0516e253 | **Restored** as an expected failure, since P3 needs "99% of trials". [The bug](bugs/jury-cannot-afford-fast-stream.md) is wider than its test showed | 17 of 96 seeds miss; the first 32 happen to have 3 |
-| Two tests give a seat 1.6 times the budget | fd7c6ec3 | **Restored.** Each now has an [expected failure](bugs/failed-lookups-exhaust-small-seat.md) | 57 of 100 cases miss, and 8 of 50 |
+| Two tests give a seat 1.6 times the budget | fd7c6ec3 | **Restored.** Each now has an [expected failure](bugs/fixed/failed-lookups-exhaust-small-seat.md) | 57 of 100 cases miss, and 8 of 50 |
 | A sentinel may file any number of records of declared loss | fd7c6ec3 | Upheld: they must still eject "within 3 epochs" | Read |
 | The test of small seats and permitted faults was deleted | c7ada26a | Upheld: `TestTwoJuriesEjectNoRelayForPermittedFaults` runs the same relays against the new juries, also with 120 messages | Read |
 | Declared gaps in epochs of 40 s may miss 13 of 32 | 0b931771, 4a959447 | Upheld: any miss is the expected failure of an [open bug](bugs/short-epochs-hide-partial-downtime.md), and 13 only keeps it from growing | 7 of 32 miss |

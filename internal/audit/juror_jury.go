@@ -104,7 +104,7 @@ func (t *juryTask) listMisses() []countedFailure {
 }
 
 // selectMisses returns the earliest misses that suffice, or nil. Until isLast it waits for a proof of skips if the case
-// alleges them or they are the most, and for enough misses with a route if there is one.
+// alleges them or they are the most, and for enough misses with a route, unless it has twice as many without one, and no other sample.
 func (t *juryTask) selectMisses(misses []countedFailure, isLast bool) []countedFailure {
 	routed := slices.DeleteFunc(slices.Clone(misses), func(miss countedFailure) bool { return miss.lacksRoute })
 	skipped := slices.DeleteFunc(slices.Clone(misses), func(miss countedFailure) bool { return !miss.isSkip })
@@ -113,7 +113,7 @@ func (t *juryTask) selectMisses(misses []countedFailure, isLast bool) []countedF
 		return nil
 	case len(routed) >= neededCount:
 		return routed[:neededCount]
-	case isLast || len(routed) == 0:
+	case isLast || len(routed) == 0 && t.countFailed() == t.sampleCount && len(misses) >= 2*neededCount:
 		return misses[:neededCount]
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 // measureSpentShare returns the mean part of their budget that seats with expectedFinding spent on fastStream. Its
@@ -61,7 +60,8 @@ func TestSmallSeatEjectsARefusingRelayOfAFastStreamDespiteFailedLookups(t *testi
 	}
 	require.NoError(t, checkMissRate(400, 0.2, 0.03))
 	require.NoError(t, checkMissRate(400, 0.5, 1.0/3))
-	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", checkMissRate(250, 0.5, 1.0/3), "of 100 trials")
+	require.NoError(t, checkMissRate(250, 0.2, 0.03))
+	require.NoError(t, checkMissRate(250, 0.5, 1.0/3))
 }
 
 func TestFasterBriefSamplesEjectNoRelayForPermittedFaults(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
-	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 func TestSentinelClaimsOnlyTheDowntimeOfSamplesWithARoute(t *testing.T) {
@@ -106,7 +105,7 @@ func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
 	for seatMessages, dialFailureRate := range map[uint32]float64{300: 0.2, 600: 0.5, 2240: 0.7} {
 		require.NoError(t, checkMissRate(seatMessages, dialFailureRate))
 	}
-	expectedfailure.Require(t, "failed-lookups-exhaust-small-seat", checkMissRate(1400, 0.7), "of 50 trials")
+	require.NoError(t, checkMissRate(1400, 0.7))
 }
 
 func TestFailedLookupsAddNothingToAnExcusedOutage(t *testing.T) {

@@ -16,11 +16,11 @@ bound needs upgraded jurors.
 
 **Cost.** A seat needs 7% to 14% more samples, by calculation. In a wave that the budget already cannot pay (`trials --pattern '^path-faults-300-at-12$' --divisor 10 --runs 3`), of 90 droppers:
 
-| seed | ejected in time, before | after |
-|---|---|---|
-| 901 | 44 | 40 |
-| 902 | 40 | 34 |
-| 903 | 41 | 38 |
+| seed | ejected in time, before | with one more miss in many seats | with as many misses as before, and a lower mean (kept) |
+|---|---|---|---|
+| 901 | 44 | 40 | 41 |
+| 902 | 40 | 34 | 40 |
+| 903 | 41 | 38 | S903 |
 
 **Rejected.**
 
