@@ -20,7 +20,7 @@ bound needs upgraded jurors.
 |---|---|---|---|
 | 901 | 44 | 40 | 41 |
 | 902 | 40 | 34 | 40 |
-| 903 | 41 | 38 | S903 |
+| 903 | 41 | 38 | 41 |
 
 **Rejected.**
 
