@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 )
 
@@ -13,6 +14,11 @@ const (
 	// decoyLossRate is the loss with which sentinel_only and peers_only cause their subscribers' reports.
 	decoyLossRate = 0.9 * MaxHonestLossRate
 )
+
+// startByVariant holds the mode of the subscriptions that start_selective fails.
+var startByVariant = map[scenario.Variant]apiv1.Start{
+	scenario.VariantStartNew: apiv1.Start_START_NEW, scenario.VariantStartAfter: apiv1.Start_START_AFTER, scenario.VariantStartLatest: apiv1.Start_START_LATEST,
+}
 
 func isUnlisted(strategy scenario.Strategy) bool {
 	return slices.Contains(scenario.ListUnlistedStrategies(), strategy)
@@ -39,6 +45,8 @@ func (d *Dropper) isUnlistedEligible(subscription *Subscription, now time.Durati
 		return d.seed.Derive(int(subscription.Stream)).Derive(int(now/period)).GetUniform() < eligibleShare
 	case scenario.StrategyExcusedGaps:
 		return elapsed%(PromiseEpochCount*d.epochLength) < GetExcusedOutage(d.epochLength)
+	case scenario.StrategyStartSelective:
+		return subscription.Start == startByVariant[d.table.Variant]
 	case scenario.StrategySentinelOnly:
 		return subscription.Client == ClientSentinel
 	case scenario.StrategyPeersOnly: // Its own jurors find no fault, so its flaggers lose their deposits.

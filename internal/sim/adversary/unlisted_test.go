@@ -19,6 +19,11 @@ func TestUnlistedStrategiesReachTheirDropFractionInThreeEpochs(t *testing.T) {
 			expected = 0.009
 		case scenario.StrategyEstablishedOnly:
 			expected = 0.088 // A fifth of the batches are the first of a subscription, which it serves for 1 s.
+		case scenario.StrategyStartSelective:
+			if table.Variant != scenario.VariantStartNew { // The mode of every subscription of runTraffic.
+				require.Zero(t, getLossFraction(runTraffic(newDropper(table), adversary.ClientSubscriber)), table)
+				continue
+			}
 		case scenario.StrategyRotatingStreams:
 			table.PeriodS = 2 // It calibrates its probability on the periods of one epoch.
 		default:

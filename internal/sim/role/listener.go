@@ -92,6 +92,7 @@ func (l *interceptingListener) interceptSubscriberLocked(client *relay.Client) (
 		origin: netfault.GetOrigin(client.Conn.RemoteAddr()), writer: delayingWriter{Conn: client.Conn},
 		subscription: adversary.Subscription{
 			SubscriberID: binary.LittleEndian.Uint64(key[:]), OpenedAt: l.env.timeline.GetElapsed(), Stream: id, IsWebSocket: client.IsWebSocket,
+			Start: request.GetMode().GetStart(),
 		},
 	}
 	switch connection.origin {

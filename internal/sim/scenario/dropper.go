@@ -37,6 +37,7 @@ const (
 	StrategyRotatingStreams   Strategy = "rotating_streams"
 	StrategyMixedFaults       Strategy = "mixed_faults"
 	StrategyBarelyLate        Strategy = "barely_late"
+	StrategyStartSelective    Strategy = "start_selective"
 	StrategyExcusedGaps       Strategy = "excused_gaps"
 	StrategyOutageWhenAccused Strategy = "outage_when_accused"
 	StrategyBriefMaintenance  Strategy = "brief_maintenance"
@@ -49,6 +50,7 @@ func ListUnlistedStrategies() []Strategy {
 	return []Strategy{
 		StrategyOldFeeds, StrategyUnsampledAges, StrategyEstablishedOnly, StrategyReportExhaustion, StrategyRotatingStreams, StrategyMixedFaults,
 		StrategyBarelyLate, StrategyExcusedGaps, StrategyOutageWhenAccused, StrategyBriefMaintenance, StrategySentinelOnly, StrategyPeersOnly,
+		StrategyStartSelective,
 	}
 }
 
@@ -83,6 +85,10 @@ const (
 	// VariantConnectionAge serves a subscriber again when it redials; VariantKeyAge remembers its key.
 	VariantConnectionAge Variant = "connection_age"
 	VariantKeyAge        Variant = "key_age"
+	// These name the start mode of the subscriptions whose batches are skipped.
+	VariantStartNew    Variant = "start_new"
+	VariantStartAfter  Variant = "start_after"
+	VariantStartLatest Variant = "start_latest"
 
 	VariantLeaveEarly         Variant = "leave_early"
 	VariantLeaveFlagged       Variant = "leave_flagged"
@@ -98,6 +104,8 @@ func (s Strategy) ListVariants() []Variant {
 		return []Variant{VariantSkip, VariantSilence}
 	case StrategySentinelOnly, StrategyPeersOnly:
 		return []Variant{VariantSkip, VariantRefuse}
+	case StrategyStartSelective:
+		return []Variant{VariantStartNew, VariantStartAfter, VariantStartLatest}
 	case StrategyRandom:
 		return []Variant{VariantSkip, VariantAllFrames}
 	case StrategyWebSocketOnly:

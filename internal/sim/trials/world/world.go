@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol/identity"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
@@ -32,6 +33,8 @@ type Config struct {
 	// OutageRelayCount honest relays have the faults of Outage.
 	Outage           adversary.OutageConfig
 	OutageRelayCount int
+	// SubscriberStart is the mode that every subscriber shows its relay.
+	SubscriberStart apiv1.Start
 	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
 	EndsAtLastEjection bool
 }
