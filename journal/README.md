@@ -86,6 +86,7 @@ is the design on paper that preceded the code.
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
 | | [counting-jury](counting-jury.md) | Counting juries, and two confirmations for an ejection |
+| | [slashing](slashing.md) | Seats on a record run a sequential test, and 12 of them slash |
 | | [audit-spenders](audit-spenders.md) | Who spends the pool, skips on `ws://`, and cases that an outage interrupted |
 | | [audit-waves](audit-waves.md) | The budget when 5% of the relays drop during outages, and the tail of a proof |
 | | [time-to-ejection](time-to-ejection.md) | Where the time and the messages of an ejection go, and schedules of excused outages |
