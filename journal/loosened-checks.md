@@ -157,7 +157,7 @@ Four ported tests fail with a planted bug, and the juror's has a control. The te
 | A closed stream's refund waits for an outage's reports | None: an earlier refund would leave served time unpaid, or pay more than the deposit |
 | A member that breaks Raft's rules | [member-that-breaks-raft-stops-the-ledger](bugs/member-that-breaks-raft-stops-the-ledger.md) |
 | A lying leader renews a superseded lease | [Fixed](bugs/fixed/restarted-follower-renews-old-lease.md). The other powers of a lying member came from reviews, and are listed below |
-| The bounds of P2 with bad paths, and start modes | [bad-paths-exceed-jury-error](bugs/fixed/bad-paths-exceed-jury-error.md), [samples-use-one-start-mode](bugs/samples-use-one-start-mode.md) |
+| The bounds of P2 with bad paths, and start modes | [bad-paths-exceed-jury-error](bugs/bad-paths-exceed-jury-error.md), [samples-use-one-start-mode](bugs/samples-use-one-start-mode.md) |
 | Lying customers cost pay | [billed-liars-burn-honest-pay](bugs/billed-liars-burn-honest-pay.md). Colluders' delay, forgotten publisher keys and wrong clocks came from designs, and are listed below |
 
 ## Known faults without an open bug
@@ -216,4 +216,4 @@ A test asserts no speed, and CI runs on Linux.
 
 - That the avoided phases would fail `withholding` on real processes at once. None of six partitions did, so the bug's test uses the model.
 - That the trials' omitted pay hid a broken promise. It hid a large loss that the promises permit.
-- That a juror with a flapping uplink must accuse nobody, as a sentinel does. A seat checks no path of its own, by design, and votes for downtime: such jurors count among those with [a bad path](bugs/fixed/bad-paths-exceed-jury-error.md).
+- That a juror with a flapping uplink must accuse nobody, as a sentinel does. A seat checks no path of its own, by design, and votes for downtime: such jurors count among those with [a bad path](bugs/bad-paths-exceed-jury-error.md).

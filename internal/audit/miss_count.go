@@ -32,7 +32,7 @@ type countedFailure struct {
 }
 
 // minMissMean is just below that of one seat's least test. With less, even a total loss would take most of an epoch to count.
-const minMissMean = 0.22
+const minMissMean = 0.25
 
 // newMissCount returns a test for a juror with seatCount seats that can observe about lossCount losses of a relay at its
 // allowance. Several seats vote together, so their error is that of as many independent ones.
@@ -40,7 +40,7 @@ func newMissCount(lossCount, seatCount float64) missCount {
 	maxError := math.Pow(rules.SeatError, min(seatCount, maxThresholdSeats))
 	for neededCount := 2; ; neededCount++ {
 		// The time of a Poisson process's nth event has a gamma distribution. A slightly lower mean costs less than another miss.
-		if mean := (distuv.Gamma{Alpha: float64(neededCount), Beta: 1}).Quantile(maxError); mean >= max(minMissMean, 0.7*lossCount) {
+		if mean := (distuv.Gamma{Alpha: float64(neededCount), Beta: 1}).Quantile(maxError); mean >= max(minMissMean, 0.8*lossCount) {
 			return missCount{mean: mean, neededCount: neededCount}
 		}
 	}

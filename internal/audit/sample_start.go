@@ -26,6 +26,12 @@ type cursor struct {
 // unfailedModeWeight is that of a mode without skips. One skip then takes most of the samples, and the others are still tried.
 const unfailedModeWeight = 0.25
 
+// variesStartMode reports whether the samples of due draw their mode. A backlog costs messages, so they do only once samples without one have refuted the
+// reports of skips. Fresh samples carry a proof on a small budget.
+func (s *suspect) variesStartMode(due *sampler) bool {
+	return s.tests[rapidSampler].refutations[allegesSkips].count > 0 && (due.index == rapidSampler || due.index == freshSampler && s.isSteady)
+}
+
 // drawMode uses a cursor only while the backlog behind it costs less than the window.
 func (m *startModes) drawMode(now time.Time, order TicketOrder, random *rand.Rand) (drawn subscribercore.Mode) {
 	var weightSum float64

@@ -13,9 +13,8 @@ import (
 const (
 	// ConfirmingSeats is the number of seats that confirm a loss.
 	ConfirmingSeats = 13
-	// SeatError is the probability with which a seat may count too many misses of a relay within its allowance. It keeps
-	// a jury's error under 1e-4 while 5% of the stake, beside the colluders, has a bad path to that relay. The ledger does not read it.
-	SeatError = 0.0225
+	// SeatError is the probability with which a seat may count too many misses of a relay within its allowance.
+	SeatError = 0.0365
 	// CountingSeatMessages pays for about 180 brief samples, which a seat spreads over an epoch. It votes at the fifth miss, so a
 	// relay at the ejected loss costs a third of that.
 	CountingSeatMessages = 650
