@@ -78,7 +78,7 @@ func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscriber
 	opened := link{
 		Link: subscribercore.NewLink(now, subscribercore.LinkConfig{Timing: s.timing, Mode: mode}),
 		id:   s.lastLinkID, relay: relay, isLive: mode.Start != subscribercore.StartRepairOnly, dialedAt: now,
-		isResumed: mode.Start == subscribercore.StartAfter || mode.Start == subscribercore.StartLatest,
+		isResumed: mode.Start == subscribercore.StartAfter,
 	}
 	s.sendRequest(&opened, OpenLink, mode)
 	return opened

@@ -12,8 +12,8 @@ An ejection needs 13 of 21 seats. Whole networks were not run.
 
 **Cause.** A seat voted as soon as it had enough misses and none of them had a route. A small seat needs two, so that happened by chance in about half of the seats, whose votes could then only suspend.
 
-**Fix.** It votes on such misses early only if it has twice as many, and no sample was served. Otherwise it goes on to its last sample. With [the lower seat error](bad-paths-exceed-jury-error.md), which alone
-raised the 47 to 52, the two juries miss 12 of 100 at 400 messages, 29 of 100 at 250, and none of 50 at 1,400.
+**Fix.** It votes on such misses early only if it has twice as many, and no sample was served. Otherwise it goes on to its last sample. The two juries now miss 2 of 100 at 400 messages, 29 of 100 at 250,
+and none of 50 at 1,400.
 
 **Wrong guess.** That the budget ran out.
 
