@@ -5,6 +5,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
 
+// observationDivisor gives the part of the pool's capacity that one jury may spend on a slash. In a small network more would leave the
+// sentinel nothing for the next dropper.
+const observationDivisor = 16
+
 // requestRecordPanel pays the seats on a record of skips to observe them, from rules 5 on. It leaves what follow-up juries need,
 // because no promise needs a slash.
 func (c *rules4) requestRecordPanel(waiting *apiv1.Case) (panelRequest, bool) {
@@ -12,11 +16,9 @@ func (c *rules4) requestRecordPanel(waiting *apiv1.Case) (panelRequest, bool) {
 	if waiting.RulesVersion < 5 || selectRecord(waiting).Record.Charge != apiv1.Charge_CHARGE_DROPPING {
 		return request, isReady
 	}
-	affordable := c.convertToMessages(c.getAvailable(c.getFollowUpReserve())) / uint64(c.parameters.JurySize)
-	// admitPanel refuses a budget that takes the panels' whole capacity.
-	request.seatMessages = min(c.scaleSeatMessages(waiting, rules.ObservingSeatMessages), affordable, c.getPanelCapacity()/uint64(c.parameters.JurySize+1))
-	if request.seatMessages < c.scaleSeatMessages(waiting, rules.LeastObservingSeatMessages) {
-		request.seatMessages = voteMessages
+	affordable := min(c.convertToMessages(c.getAvailable(c.getFollowUpReserve())), c.getCapacity()/observationDivisor) / uint64(c.parameters.JurySize)
+	if affordable >= c.scaleSeatMessages(waiting, rules.LeastObservingSeatMessages) {
+		request.seatMessages = min(affordable, c.scaleSeatMessages(waiting, rules.ObservingSeatMessages))
 	}
 	return request, isReady
 }
