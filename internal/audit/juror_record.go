@@ -1,11 +1,15 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 )
@@ -22,7 +26,7 @@ const (
 
 // selectRecordPolicy returns the policy that the budget of a seat on a record affords.
 func selectRecordPolicy(record *apiv1.Case, panel *apiv1.Panel) *policy {
-	if record.GetRulesVersion() >= 5 && panel.GetSeatMessageBudget() >= rules.LeastObservingSeatMessages {
+	if court.ObservesRecord(record, panel) {
 		return &observationPolicy
 	}
 	return &confirmationPolicy
@@ -31,13 +35,8 @@ func selectRecordPolicy(record *apiv1.Case, panel *apiv1.Panel) *policy {
 // isRecordSeat reports whether p is a result of selectRecordPolicy.
 func (p *policy) isRecordSeat() bool { return p == &confirmationPolicy || p == &observationPolicy }
 
-// getRecordWindow returns the window of a seat on a record.
-func (p *policy) getRecordWindow() windowClass {
-	if p == &observationPolicy {
-		return windowClass{meanMessages: 12, maxEpochs: 0.04}
-	}
-	return windowClass{meanMessages: windowClasses[freshSampler].meanMessages, maxEpochs: p.durationEpochs}
-}
+// observationWindow replaces the fresh class under observationPolicy.
+var observationWindow = windowClass{meanMessages: 12, maxEpochs: 0.04}
 
 // recordTask votes a sentinel's charge once the juror has sampled the accused. The samples decide only whether the
 // accused is slashed, because a relay that recognizes jurors serves them.
@@ -47,9 +46,10 @@ type recordTask struct {
 	samples []*Sample
 	factors []float64
 	// These sum the ended samples.
-	endedCount int
-	frameCount float64
-	skips      []skippedRun
+	endedCount            int
+	frameCount, skipCount float64
+	// skips holds the distinct ones.
+	skips []skippedRun
 }
 
 // skippedRun identifies a run of lost messages by the last one before it. They were due between startAt and endAt.
@@ -72,18 +72,21 @@ func (t *recordTask) handleEvent(now time.Time, event Event) {
 	}
 	t.endedCount, t.frameCount = t.endedCount+1, t.frameCount+ended.Sample.delivered.frames
 	for _, skip := range ended.Sample.skips {
-		if ended.Sample.getLoss(classRelay) > 0 && !t.repeatsSkip(skip) { // The ballot lists no other sample as a miss.
+		if ended.Sample.getLoss(classRelay) == 0 { // The ballot does not list this sample as a miss.
+			break
+		}
+		if t.skipCount++; !t.repeatsSkip(skip) {
 			t.skips = append(t.skips, skip)
 			t.factors[index] += skipBet / (ended.Sample.skipCount + ended.Sample.delivered.frames) / t.getAllowedShare()
 		}
 	}
-	if t.voteAt.IsZero() || t.hasExcessSkips() || len(t.skips) == 0 && t.frameCount >= clearingFrameCount {
+	if t.voteAt.IsZero() || t.hasExcessSkips() || t.policy == &observationPolicy && t.skipCount == 0 && t.frameCount >= clearingFrameCount {
 		t.voteAt = now
 	}
 }
 
 func (t *recordTask) selectBallot(now time.Time) *apiv1.CastVote {
-	isSpent := t.endedCount > 0 && !t.hasOpenSamples() && t.budget.getBalance() < t.samplers[freshSampler].meanCost.messages
+	isSpent := t.policy == &observationPolicy && t.endedCount > 0 && !t.hasOpenSamples() && t.budget.getBalance() < t.samplers[freshSampler].meanCost.messages
 	if !isDue(now, t.getVoteTime()) && !isSpent {
 		return nil
 	}
@@ -116,47 +119,46 @@ func (t *recordTask) getAllowedShare() float64 {
 	return unreportedGrowth * rules.AllowedLoss * max(1, t.deliveries/max(1, sampledDeliveries))
 }
 
-// hasExcessSkips reports whether the samples refute a relay that spends its allowance at random times, on any streams and subscriptions. A sample's
-// stream is drawn in proportion to its deliveries, so for such a relay each factor has a mean of at most 1, and Ville's inequality bounds their
-// product. That needs the order of the openings, because the samples of fast streams end first.
+// hasExcessSkips reports whether the samples refute a relay that spends its allowance at random times. Under confirmationPolicy they
+// are a few batches of one stream, whose skips are then about Poisson.
 func (t *recordTask) hasExcessSkips() bool {
-	maxError, product := 1.0/jurorThreshold, 1.0
 	if t.policy == &observationPolicy {
-		if maxError = rules.ObservationError; t.mayBeOneBurst() {
-			return false
-		}
+		return t.hasWonBets() && !t.mayBeOneBurst()
 	}
+	return t.skipCount > 0 && len(t.streams) > 0 &&
+		distuv.Poisson{Lambda: t.getAllowedShare() * (t.frameCount + t.skipCount)}.Survival(t.skipCount-1) <= 1.0/jurorThreshold
+}
+
+// hasWonBets holds for loss on any streams. A sample's stream is drawn in proportion to its deliveries, so for a relay within its allowance each factor
+// has a mean of at most 1, and Ville's inequality bounds their product. That needs the order of the openings, because the samples of fast streams end first.
+func (t *recordTask) hasWonBets() bool {
+	product := math.Pow(rules.ObservationError, min(t.countSeats(), maxThresholdSeats))
 	for _, factor := range t.factors {
-		if product *= factor; product*math.Pow(maxError, min(t.countSeats(), maxThresholdSeats)) >= 1 {
+		if product *= factor; product >= 1 {
 			return true
 		}
 	}
 	return false
 }
 
-// repeatsSkip reports whether another sample has shown skip, because a poor link loses a batch for all subscriptions. A seat with
-// confirmationPolicy sees too few distinct batches to leave any out.
+// repeatsSkip reports whether another sample has shown skip, because a poor link loses a batch for all subscriptions.
 func (t *recordTask) repeatsSkip(skip skippedRun) bool {
-	return t.policy == &observationPolicy && slices.ContainsFunc(t.skips, func(seen skippedRun) bool { return seen.streamID == skip.streamID && seen.after == skip.after })
+	return slices.ContainsFunc(t.skips, func(seen skippedRun) bool { return seen.streamID == skip.streamID && seen.after == skip.after })
 }
 
-// mayBeOneBurst reports whether a relay that spends its whole allowance at once could have caused every skip.
+// mayBeOneBurst reports whether a relay that spends its whole allowance at once could have caused every skip. There must be one.
 func (t *recordTask) mayBeOneBurst() bool {
-	if len(t.skips) == 0 {
-		return true
-	}
 	lastStart := slices.MaxFunc(t.skips, func(a, b skippedRun) int { return a.startAt.Compare(b.startAt) }).startAt
 	firstEnd := slices.MinFunc(t.skips, func(a, b skippedRun) int { return a.endAt.Compare(b.endAt) }).endAt
 	return lastStart.Sub(firstEnd) <= scaleDuration(t.juror.config.EpochLength, unreportedGrowth*rules.AllowedLoss)
 }
 
-// selectRecordStreams returns the fastest of streams, and those that are fast enough for class.
-func selectRecordStreams(streams []*apiv1.AuditStream, class windowClass) []*apiv1.AuditStream {
-	var maxRate uint64
-	for _, stream := range streams {
-		maxRate = max(maxRate, stream.GetMessagesPerEpoch())
-	}
+// selectRecordStreams returns the fastest of streams, or under observationPolicy all that are fast enough for its window.
+func (p *policy) selectRecordStreams(streams []*apiv1.AuditStream) []*apiv1.AuditStream {
+	fastest := slices.MaxFunc(streams, func(a, b *apiv1.AuditStream) int {
+		return cmp.Compare(a.GetMessagesPerEpoch(), b.GetMessagesPerEpoch())
+	})
 	return slices.DeleteFunc(streams, func(stream *apiv1.AuditStream) bool {
-		return float64(stream.GetMessagesPerEpoch()) < min(float64(maxRate), minRecordMessages/class.maxEpochs)
+		return stream != fastest && (p != &observationPolicy || float64(stream.GetMessagesPerEpoch())*observationWindow.maxEpochs < minRecordMessages)
 	})
 }

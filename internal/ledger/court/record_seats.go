@@ -23,9 +23,14 @@ func (c *rules4) requestRecordPanel(waiting *apiv1.Case) (panelRequest, bool) {
 	return request, isReady
 }
 
+// ObservesRecord reports whether the seats of panel have the budget for the test of rules.ObservationError.
+func ObservesRecord(record *apiv1.Case, panel *apiv1.Panel) bool {
+	return record.GetRulesVersion() >= 5 && panel.GetTask() == taskConfirmRecord && panel.GetSeatMessageBudget() >= rules.LeastObservingSeatMessages
+}
+
 // getSlashingSeats returns the number of seats that must observe the loss themselves for a slash.
 func (c *rules4) getSlashingSeats(openCase *apiv1.Case, panel *apiv1.Panel) int {
-	if openCase.RulesVersion >= 5 && panel.Task == taskConfirmRecord {
+	if ObservesRecord(openCase, panel) {
 		return rules.ObservingSeats
 	}
 	return c.getMajority()
