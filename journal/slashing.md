@@ -15,6 +15,8 @@ These precede the sentinel's sequential search. Old and new ran alternately.
 | 823 | 0%, 92% | 159 s, 206 s | 250 s, 335 s | 0.61%, 0.61% |
 | 821, `headline`, whose droppers serve jurors | | 145 s, 185 s | 242 s, 296 s | 0.61%, 0.63% |
 
+With that search, and the final limits on the budget: Seed 831: 94%, with a p50 of 195 s. Seed 832: 94%, with a p50 of 205 s.
+
 A slash thus costs about 50 s, because an ejected relay has no stream left to sample. A seat spends about 300 messages in place of 40.
 
 ## Steps
@@ -35,9 +37,14 @@ Each row adds to the one above, on seed 1.
 
 With an ample budget, 11, 12 and 13 seats slashed 25 of 30, 26 of 28 and 25 of 31 of the relays whose juries got it. The 11 took 46 s longer at p99 than the 12.
 
+## Small networks
+
+With ten droppers among 200 relays and 40 s epochs, the larger juries left one dropper unaccused. Reserving a third of the pool for the sentinel did not get it ejected in time, and lowered the slashes of seed 831 to 56%. A jury now spends at most a
+sixteenth of the capacity, so a network under about 6 million deliveries an epoch keeps the former seats, and rarely slashes. That run is marginal: it still lost the dropper until small seats had their former test again.
+
 ## The bound
 
-The former test looked at a Poisson tail after every sample, and ignored a juror's several seats. The product is valid at any stopping time, and for loss on any streams.
+The former test, which small seats keep, looks at a Poisson tail after every sample, and ignores a juror's several seats. The product is valid at any stopping time, and for loss on any streams.
 Neither covers loss that subscriptions share. The last two rules came from testing that in the model of one seat:
 
 | honest relay | wrong observations of 300: the product alone | with distinct batches | with the burst rule too |

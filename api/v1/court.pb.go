@@ -1173,7 +1173,7 @@ type CastVote struct {
 	CaseId     uint64                 `protobuf:"varint,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
 	PanelIndex uint32                 `protobuf:"varint,2,opt,name=panel_index,json=panelIndex,proto3" json:"panel_index,omitempty"`
 	Finding    Finding                `protobuf:"varint,3,opt,name=finding,proto3,enum=streamjury.v1.Finding" json:"finding,omitempty"`
-	// True when the juror observed loss first-hand. A slash needs a majority of such seats, and from rules 5 on 12 on a record.
+	// True when the juror observed loss first-hand. A slash needs a majority of such seats, or rules.ObservingSeats.
 	ObservedLoss bool           `protobuf:"varint,4,opt,name=observed_loss,json=observedLoss,proto3" json:"observed_loss,omitempty"`
 	Samples      *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused. Under rules 3

@@ -26,4 +26,6 @@ Ageing on a live feed costs so much that the sentinel takes too few aged samples
 serves those samples is caught only by the ones that age on the live feed: `old_feeds` had its outcome in 16 of 32 virtual runs of
 `unlisted`. A relay can recognize jurors by their addresses anyway.
 
+The refusal of a backup link is also excused, which [an unchanged relay can use](low-bandwidth-escapes-samples.md).
+
 **Test.** `TestBackupSampleHasAHeadToProve` in internal/audit, an expected failure.

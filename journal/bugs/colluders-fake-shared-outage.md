@@ -30,7 +30,7 @@ leave room for 15% of colluders and under 5% of droppers, and would stop excusin
 **Partial fix.** Colluders that refuse every sample of the sentinel now get the least jury, which acquits them at once, so their cases do not add up: the relay was ejected in eight of eight seeds.
 Those that refuse for half of the time keep their cases open for an epoch, and still shield it, in three of four seeds. Three tenths did so before the [sequential search](../sequential-search.md).
 
-**Second attempt.** Leaving accusations out of the shared stake now ejects the relay in four of four seeds, after 911 to 1,036 s. It was not kept. In these runs a run had three or four juries in all,
+**Second attempt.** Leaving accusations out of the shared stake now ejects the relay in four of four seeds, after 911 to 1,036 s. It was not kept. Each of these runs had three or four juries in all,
 because 15 cases exceed the pool. The same holds for a real fault that costs 15% of the stake a part of its traffic: the few relays that juries confirm would be ejected, and only the waiting accusations protect them.
 Two narrower rules were rejected on paper, because each takes protection from honest relays, and a dropper avoids each at no cost:
 
