@@ -15,7 +15,7 @@ These precede the sentinel's sequential search. Old and new ran alternately.
 | 823 | 0%, 92% | 159 s, 206 s | 250 s, 335 s | 0.61%, 0.61% |
 | 821, `headline`, whose droppers serve jurors | | 145 s, 185 s | 242 s, 296 s | 0.61%, 0.63% |
 
-With that search, and the final limits on the budget: Seed 831: 94%, with a p50 of 195 s. Seed 832: 94%, with a p50 of 205 s.
+With that search, and the final limits on the budget: Seed 831: 94%, with a p50 of 195 s. Seed 832: 94%, with a p50 of 205 s. Seed 833: 94%, with a p50 of 195 s.
 
 A slash thus costs about 50 s, because an ejected relay has no stream left to sample. A seat spends about 300 messages in place of 40.
 
