@@ -52,7 +52,8 @@ Neither covers loss that subscriptions share. The last two rules came from testi
 | Loses every hundredth batch for all subscriptions | 91 | 0 | 0 |
 | Loses its allowance in one burst as the seat starts | 299 | 298 | 0 |
 
-An honest relay with several short bursts, and a sponsor that files a false record among them, can still be slashed, as before.
+The bound is unchanged only for loss at random times. A tester found that a relay which spends its 1% by losing every tenth batch for 60 s is observed by 4% of the former seats, and by all of the new ones.
+For that minute it is a dropper, so any test that slashes within it does the same. A slash then also needs a false record, and so a dishonest sponsor.
 
 ## Wrong guesses
 
