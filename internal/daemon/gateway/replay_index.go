@@ -11,6 +11,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/platform/durable"
 	"github.com/streamjury/streamjury/internal/platform/inputfile"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -79,7 +80,7 @@ func (i *replayIndex) recordCheckpoint(cursors subscriber.Cursors, changed map[s
 // rewindCursors moves the cursor of each stream with an event above lastSequence back to its last stored message.
 func (i *replayIndex) rewindCursors(cursors subscriber.Cursors, lastSequence uint64, readStored func(name string) (subscriber.Sequence, error)) (rewoundNames []string, _ error) {
 	for name, entry := range i.entries {
-		if entry.StoredThrough <= lastSequence {
+		if entry.StoredThrough <= lastSequence || protocol.IsWildcard(name) { // A wildcard has an entry for its error events.
 			continue
 		}
 		stored, err := readStored(name)

@@ -35,3 +35,11 @@ func TestVersion1ReplayIndexRewindsLostStreams(t *testing.T) {
 	_, err = loadReplayIndex(index.path)
 	require.ErrorContains(t, err, "format_version is 2")
 }
+
+func TestLostErrorEventGivesItsWildcardNoCursor(t *testing.T) {
+	index, cursors := replayIndex{entries: map[string]replayEntry{"scores/*": {StoredThrough: 2}}}, subscriber.Cursors{}
+	rewoundNames, err := index.rewindCursors(cursors, 0, func(string) (subscriber.Sequence, error) { return 0, nil })
+	require.NoError(t, err)
+	require.Empty(t, rewoundNames)
+	require.Empty(t, cursors)
+}
