@@ -163,6 +163,15 @@ func TestWildcardReportsThatEveryListingIsStale(t *testing.T) {
 	require.Equal(t, subscriber.ListingStatus{HasSucceeded: true}, watchlist.GetListingStatus("scores/*"))
 }
 
+func TestCurrentListingIsNoError(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, longEpochOptions) // Its issuers tolerate a ledger stall of 10 s.
+	event, err := n.watch(n.newWatchRequest("*")).Next(n.ledger.NewContext())
+	require.NoError(t, err)
+	require.NoError(t, event.Err)
+	require.Equal(t, subscriber.EventSubscribed, event.Kind)
+}
+
 func TestOnlyACurrentIssuerOverridesAStaleRevocation(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	request := n.newAccountRequest("alice")

@@ -109,7 +109,7 @@ func (n *testNetwork) watch(request subscriber.WatchRequest) *subscriber.Watchli
 	return watchlist
 }
 
-// readEvents describes the next count events other than EventSubscribed.
+// readEvents describes the next count events other than EventSubscribed and ErrStaleListing, which any ledger stall of 2 s causes.
 func (n *testNetwork) readEvents(watchlist *subscriber.Watchlist, count int) (descriptions []string) {
 	n.t.Helper()
 	for ctx := n.ledger.NewContext(); len(descriptions) < count; {
@@ -120,7 +120,7 @@ func (n *testNetwork) readEvents(watchlist *subscriber.Watchlist, count int) (de
 			descriptions = append(descriptions, fmt.Sprintf("%s %s", event.StreamName, event.Payload))
 		case errors.Is(event.Err, subscriber.ErrUnknownStream):
 			descriptions = append(descriptions, event.StreamName+" closed")
-		case event.Kind != subscriber.EventSubscribed:
+		case event.Kind != subscriber.EventSubscribed && !errors.Is(event.Err, subscriber.ErrStaleListing):
 			descriptions = append(descriptions, event.StreamName+" "+string(event.Kind))
 		}
 	}
