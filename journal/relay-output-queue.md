@@ -88,6 +88,29 @@ little from a peer whose uplink is full. False stalls needed no rule: relays dia
 The `replayQueue` stays: it bounds processor time, also where the uplink has no limit. A repair that has passed it waits for the output too. Before that, a reading showed that one client's repairs could run
 the clock ahead without bound, and that bytes written during a pause delayed every feed at the pause's rate.
 
+## The lowest limit
+
+The first version [delayed relays that had room](bugs/fixed/output-limit-delays-timely-relay.md). Two rules answer that, and in the model each one alone passes only its own test.
+
+- The limit, also in a pause, is at least 80% of the output before the congestion: the lower mean of the last two uncongested intervals of 4 s. The link carried that, so it drains the relay's own queue.
+- A limit that was taken from a sample's output doubles with each sample within the target, until output at the limit has kept a queue.
+
+Three relays on 20 Mbit/s with queues of 200 ms serve 300 subscriptions. Each cell is the 99th percentile of the delay in seconds, for each run, at a load average of 40 to 500.
+
+| | 77964582 | Without the rules | With them |
+|---|---|---|---|
+| Snapshots of 0.2 s, every 1.7 s | 0.21; 0.41 | 1.52; 1.54; 1.44 | 0.37; 0.30 |
+| Snapshots of 0.3 s, every second | 0.35; 0.75 | 1.95; 0.51 | 0.56 |
+| One CUBIC upload on each link | 0.64; 0.81 | 5.15; 5.06; 3.42 | 1.38; 0.73 |
+| Two BBR uploads on each link | 2.95 | 8.27 | 5.74 |
+
+The five relays at 64% drained a burst in 12 and 18 s with the rules, and in 16 and 16 s without. After a cut of 7 s they took 38 and 46 s.
+
+**Tried.** A rise that doubles with each consecutive sample without a queue needs no state about the start. It overshot on every later cycle too, and failed the model's drain for round trips of 30 and 150 ms.
+
+**Costs.** Beside two BBR uploads the relay is still later than at 77964582. A link whose rate falls below that minimum looks like another sender's queue, so the relay then writes without a limit, as 77964582 does.
+A relay that has had no two uncongested intervals has only the minimum of 0.5 Mbit/s.
+
 ## Not covered
 
 [A link that drops without a queue](bugs/shallow-queue-drains-slowly.md), and a publisher or proxy on the relay's side of the bottleneck, whose prompt path hides it. Both need `bandwidth_mbit`.

@@ -98,10 +98,15 @@ func (l *publisherLink) checkTimedAck() {
 
 func (s *Server) runUplinkMeter() {
 	var limit relaycore.UplinkLimit
-	for {
+	for startedAt, previousBytes := time.Now(), int64(0); ; {
 		select {
 		case <-s.ctx.Done():
 			return
+		case <-time.After(relaycore.BaselineInterval - time.Since(startedAt)):
+			sentBytes := s.output.sentBytes.Load()
+			limit.AddBaseline(sentBytes-previousBytes, time.Since(startedAt))
+			startedAt, previousBytes = time.Now(), sentBytes
+			continue
 		case <-s.sampleRequests:
 		}
 		for isLimited := true; isLimited && s.ctx.Err() == nil; {
@@ -111,7 +116,9 @@ func (s *Server) runUplinkMeter() {
 			}
 			byteRate := limit.AddSample(time.Now(), sample)
 			s.output.setByteRate(float64(s.config.Limits.OutputBytesPerSecond), byteRate)
-			isLimited = byteRate > 0
+			if isLimited = byteRate > 0; isLimited || sample.QueueDelay >= relaycore.CongestedDelay {
+				startedAt, previousBytes = time.Now(), s.output.sentBytes.Load()
+			}
 		}
 	}
 }

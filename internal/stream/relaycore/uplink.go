@@ -24,6 +24,8 @@ const (
 	drainTimeout, suspensionTime = 500 * time.Millisecond, 8 * time.Second
 	// limitLifetime is how long a limit lasts after it has last delayed a feed.
 	limitLifetime = 2 * time.Second
+	// BaselineInterval is the time over which the output of an uncongested relay is averaged.
+	BaselineInterval = 4 * time.Second
 )
 
 // UplinkSample is one measurement of the queue that all of a relay's connections share.
@@ -49,9 +51,24 @@ type UplinkLimit struct {
 	// drainedAt is when the delay was last within targetDelay, or the limit began. drainedRate is the limit at that time.
 	drainedAt   time.Time
 	drainedRate float64
-	// pausedAt is zero unless the output is at minByteRate to drain the queue.
+	// pausedAt is zero unless the output is at getMinRate to drain the queue.
 	pausedAt                  time.Time
 	expiresAt, suspendedUntil time.Time
+	// isSlowStart lasts until output at the limit has kept a queue. A limit that was taken between two bursts is far too low.
+	isSlowStart bool
+	// baselineRates are the means of the last two uncongested intervals. The later may end with a burst that no sample has seen yet.
+	baselineRates [2]float64
+}
+
+// AddBaseline takes the output of an interval of about BaselineInterval without a congested sample.
+func (l *UplinkLimit) AddBaseline(sentBytes int64, duration time.Duration) {
+	l.baselineRates = [2]float64{l.baselineRates[1], float64(sentBytes) / duration.Seconds()}
+}
+
+// getMinRate is below what the link has carried without a queue, so it drains the relay's own. Yielding more to another sender's
+// queue would only delay the feeds.
+func (l *UplinkLimit) getMinRate() float64 {
+	return max(congestedFactor*min(l.baselineRates[0], l.baselineRates[1]), minByteRate)
 }
 
 // AddSample returns the limit in bytes a second, or 0 for none. While there is one, the caller takes the next sample at once.
@@ -66,22 +83,24 @@ func (l *UplinkLimit) AddSample(now time.Time, sample UplinkSample) (byteRate fl
 		l.suspendedUntil = now.Add(suspensionTime)
 	}
 	if now.Before(l.suspendedUntil) || !now.Before(l.expiresAt) {
-		*l = UplinkLimit{suspendedUntil: l.suspendedUntil}
+		*l = UplinkLimit{suspendedUntil: l.suspendedUntil, baselineRates: l.baselineRates}
 		return 0
 	}
 	if sentRate := float64(sample.SentBytes) / sample.Duration.Seconds(); l.byteRate == 0 || isCongested && !sample.HasDelayedFeed && sentRate < l.byteRate {
-		l.byteRate = sentRate
+		l.byteRate, l.isSlowStart = sentRate, true
+	} else if sample.HasDelayedFeed && !isDrained && (isStuck || sample.QueueDelay > l.previousDelay) {
+		l.isSlowStart = false
 	}
 	if !isPaused {
-		l.byteRate = max(l.byteRate*l.getFactor(sample), minByteRate)
+		l.byteRate = max(l.byteRate*l.getFactor(sample), l.getMinRate())
 	}
 	if l.previousDelay = sample.QueueDelay; isDrained {
 		l.drainedAt, l.drainedRate, l.pausedAt = now, l.byteRate, time.Time{}
-	} else if !isPaused && isStuck && now.Sub(l.drainedAt) > drainTimeout && l.byteRate <= max(congestedFactor*l.drainedRate, minByteRate) {
+	} else if !isPaused && isStuck && now.Sub(l.drainedAt) > drainTimeout && l.byteRate <= max(congestedFactor*l.drainedRate, l.getMinRate()) {
 		l.pausedAt = now
 	}
 	if l.IsPaused() {
-		return minByteRate
+		return l.getMinRate()
 	}
 	return l.byteRate
 }
@@ -98,6 +117,8 @@ func (l *UplinkLimit) getFactor(sample UplinkSample) float64 {
 	factor := 1 + (errorGain*(targetDelay-delay).Seconds()-trendGain*change.Seconds())/sample.Duration.Seconds()
 	if delay >= CongestedDelay && l.isSteady(sample) {
 		factor *= congestedFactor
+	} else if l.isSlowStart && delay <= targetDelay {
+		factor = 1 / minFactor
 	} else if delay == 0 {
 		factor = max(factor, emptyFactor)
 	}

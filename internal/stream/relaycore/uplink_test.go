@@ -112,3 +112,28 @@ func TestDelayThatTheRelayDoesNotCauseLeavesNoLastingBacklog(t *testing.T) {
 		assert.Less(t, maxBacklogSeconds, 2.0, "delay of %s", m.foreignDelay)
 	}
 }
+
+// A loss-based flow keeps the queue long and unsteady, whatever the relay sends.
+func TestLimitYieldsLittleToAnotherSendersQueue(t *testing.T) {
+	const load = 0.3
+	m := uplinkModel{linkRate: 1e7, bufferDelay: 100 * time.Millisecond}
+	for range 2 {
+		m.limit.AddBaseline(int64(load*m.linkRate*relaycore.BaselineInterval.Seconds()), relaycore.BaselineInterval)
+	}
+	for index := range 1000 {
+		m.foreignDelay = time.Duration(100+index%4*index%3*50) * time.Millisecond
+		m.advanceSample(load)
+		require.Less(t, m.backlog/(load*m.linkRate), 1.0, "backlog in seconds after sample %d", index)
+	}
+}
+
+func TestLimitThatStartsAfterABurstDelaysTheNextLittle(t *testing.T) {
+	for _, mbit := range []float64{20, 1000} {
+		m := uplinkModel{linkRate: mbit * 1e6 / 8, bufferDelay: 400 * time.Millisecond}
+		m.linkQueue = 0.3 * m.linkRate
+		m.advanceTime(0, time.Second)
+		m.backlog = 0.3 * m.linkRate
+		m.advanceTime(0, 1500*time.Millisecond)
+		assert.Zero(t, m.backlog, "%g Mbit/s", mbit)
+	}
+}
