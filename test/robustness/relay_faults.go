@@ -64,7 +64,7 @@ func (r *run) probeWithholding(ctx context.Context) error {
 		var ids []uint32
 		if err := r.waitUntil(ctx, "the ledger returns a route", recoveryTimeout, func() bool {
 			r.restartExitedNodes()
-			ids = slices.DeleteFunc(r.listRouteRelayIDs(ctx, s), func(id uint32) bool { return slices.Contains(excludedIDs, id) })
+			ids = slices.DeleteFunc(r.listRouteRelayIDs(ctx, s), func(id uint32) bool { return slices.Contains(excludedIDs, id) || r.isRecentlyAssigned(s, id) })
 			return len(ids) > 0
 		}); err != nil {
 			return err
@@ -86,6 +86,15 @@ func (r *run) probeWithholding(ctx context.Context) error {
 		sleepFor(ctx, 2*r.epoch)
 	}
 	return nil
+}
+
+// isRecentlyAssigned reports whether a route of s in the last epoch lacks relayID. That relay may have no subscriber yet, and its assignment excuses an outage.
+func (r *run) isRecentlyAssigned(s *stream, relayID uint32) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.history.Routes, func(route *history.Route) bool {
+		return route.Stream == s.source.StreamName && route.End > r.getElapsed()-r.epoch && !slices.Contains(route.RelayIDs, relayID)
+	})
 }
 
 func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string, duration time.Duration, isShared bool) (history.RelayOutage, error) {
