@@ -39,6 +39,8 @@ All are single runs on VMs of 4 cores. [The benchmarks](../docs/benchmarks.md#th
 | a050a4fd | 196 | Full size, three epochs | [Below](#the-second-run-of-three-epochs). Of 200 machines I left out the 4 with the most stolen time. |
 | a050a4fd | 145 and 46 of those, at once | The `published` load; 500,000 devices | Both exit with 0. The crowd never became congested. Whether the narrower search or quieter machines did that is not known. |
 | 47aab58d | The same 196 | Full size, the first 780 s, without the later faults | 464 of 237 million messages missed, 459 of them excused, so it exits with 1. The settlement took 1,438 ms; not traced. |
+| 113acf67 | 22 | A tenth, three epochs, rules 5 | [Below](#a-tenth-before-and-after-the-search-and-the-budgets). It exits with 1. |
+| b8fdc1bc | 22 | The same, with the sequential search and the budgets | It exits with 0. |
 
 ## Where the time went
 Seconds from the stage's start, in the full run at b592e3c0. The columns and limits are those of [where-the-time-goes](where-the-time-goes.md#the-table), whose figure is in parentheses.
@@ -119,3 +121,43 @@ Devices take 103 of the 160 cores, and relays 40. A profile of one worker had 27
 
 3. **Random droppers took longer:** p50 247 s against 218, and the slowest 509 s against 378. No dropper was slashed in either run.
 4. The slow restart, the false maintenance and the former counter's claims did not recur.
+
+## A tenth, before and after the search and the budgets
+`scenarios/full-tenth.toml`, unchanged, on 18 workers, two ledger hosts and two hosts of five issuers each. Each column is one run on its own VMs, and each took 54 core-hours. The seed fixes the workload, but not the relays' IDs or their assignment.
+
+| | [113acf67](reports/tenth-113acf67.json) | [b8fdc1bc](reports/tenth-b8fdc1bc.json) |
+|---|---|---|
+| Violations | 5 | None |
+| Visible droppers ejected within 1,800 s | 12 of 15 | 15 of 15 |
+| Random 10% skippers, of eight: median, slowest | 242 s, 327 s | 243 s, 290 s |
+| Audit messages in the worst three epochs | 0.91% | 0.85% |
+| Owed messages missing, of 57 million | 162, of which 159 had no reachable honest relay | 0 |
+| Honest relays ejected, or in maintenance; lowest pay | 0; 99.87% | 0; 99.95% |
+| Slowest settlement | 577 ms | 641 ms |
+| p99 stall after a kill; after a pause | 4.3 s; 38 s | **8.7 s**; 40 s |
+| Deliveries for each CPU-second | 1,832 | 1,848 |
+
+Fifteen droppers cannot show 99%: at the 92% that the trials give this scenario, all fifteen are ejected in three runs of ten. The stall after a kill doubled. That fault also ends a tenth of the publishers, and
+[an empty recovery budget delays a failover](bugs/empty-budget-delays-failover.md), but I did not trace it. The second run precedes the juries that slash, which add about 50 s.
+
+| Dropper that stayed in the first run | What happened |
+|---|---|
+| Skips in periods, 12% | Accused only of path faults, at 942 s, after 1,182 samples. It got no jury. |
+| Silent on old subscriptions, 21% | Accused at 1,740 s, after 1,275 samples. |
+| Silent on its busiest streams, 87% | Its first jury sat at 1,084 s, and the third ejected it 11 s late. |
+| Skips for some subscribers, and serves auditors | It kept all its pay, as in [confined-loss-stays-paid](bugs/confined-loss-stays-paid.md). |
+
+The first run's three unexcused messages were not traced, because I fetched only the counts of the subscribers' warnings.
+
+Where the time went in the second run, in the columns of [the first table](#where-the-time-went):
+
+| Stage | Limit | Half | 90% | Last | Machines | Computing | Sending | Disk | Stolen | Idle | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start 600 relays | Under 1 | 7.4 | 7.6 | 7.6 | Ledger | 15% | 17% | 1% | 6% | 62% | No tail |
+| Connect 200,000 devices | 60 | 65.0 | 67.0 | 67.5 | Workers | 25% | 28% | 0% | 3% | 44% | Not traced |
+| Carry the traffic | 3.2 cores | | | 15.9 cores | Workers | 15% | 20% | 0% | 3% | 62% | Devices take 9.4 cores, and relays 4.1 |
+| Eject a random 10% dropper | 94 | 243 | 290 | 290 | Issuers | 6% | 7% | 0% | 2% | 86% | They wait for samples, not for a processor |
+| Eject a dropper with path faults | About 700 | 1,112 | 1,374 | 1,374 | | | | | | | The second confirmation |
+| Settle an epoch | 0.07 | 0.24 | | 0.64 | Ledger | 6% | 9% | 0% | 10% | 74% | The leader's crash |
+
+A delivery took 49 ms at the median and 346 ms at p99; a later join 228 ms and 3.2 s.

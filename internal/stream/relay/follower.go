@@ -149,6 +149,8 @@ type followedPeer struct {
 	// hasResumedWithoutFrame is true from the end of a stall until the next signed frame.
 	hasResumedWithoutFrame    bool
 	hasSentBacklog, isCurrent bool
+	// outpacedAt is the arrival of the first of the peer's consecutive late copies, or zero.
+	outpacedAt time.Time
 }
 
 // handleStatus allows one resumption for each signed frame, so that a peer cannot evade silenceTimer by changing its status.
@@ -225,7 +227,11 @@ func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
 	}
 	outcome := st.appendFrameLocked(header, frame, nil, now)
 	st.lateLink.recordFrame(p.route, header, outcome, p.peer.GetRelayId(), now)
-	if outcome == relaycore.Duplicate && p.isCurrent && st.isPeerOutpacedLocked(header, now) {
+	if outcome != relaycore.Duplicate || !p.isCurrent || !st.isPeerOutpacedLocked(header, now) {
+		p.outpacedAt = time.Time{}
+	} else if p.outpacedAt.IsZero() {
+		p.outpacedAt = now
+	} else if now.Sub(p.outpacedAt) > p.route.getDeadline()/2 { // One stall delivers its late copies at once.
 		return fmt.Errorf("peer sent first sequence %d late, and the publisher link is timely", header.FirstSequence)
 	}
 	return nil

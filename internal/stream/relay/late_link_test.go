@@ -115,8 +115,10 @@ func TestRelayKeepsAPeerBetweenBurstsThatBlockItsPublisherLink(t *testing.T) {
 		f.advanceClock(lateLinkInterval)
 		heartbeat := run.SignHeartbeat(f.getTime())
 		blocked.publishFrames(heartbeat)
+		sentCount := f.servers[1].GetStatistics().HeartbeatCount
 		timely.publishFrames(heartbeat)
-		time.Sleep(time.Millisecond) // The relay checks its timeouts in real time.
+		f.waitUntil(1, func(s relay.Statistics) bool { return s.HeartbeatCount > sentCount }) // The clock would otherwise make the peer late.
+		time.Sleep(time.Millisecond)                                                          // The relay checks its timeouts in real time.
 	}
 	timely.publishFrames(run.SignPayloads(f.getTime(), "behind the next burst"))
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
