@@ -81,6 +81,8 @@ A tester that wrote none of these judged them.
 | The test of shared signatures repeats an unauthorized transfer of unknown outcome, and gives each query its own timeout | 614548ea | Upheld: the last answer must still be that refusal, and an acceptance still fails | Three passes |
 | The stale listing's issuer starts without the ledger, where it lost it | 24513032 | Upheld: the assertions are the same. `TestOnlyACurrentIssuerOverridesAStaleRevocation` still cuts a running issuer, and its answer reads the same flag | Three passes |
 | `TestPublisherWithAnOutdatedRouteConfirmsNoAddress` names the dialed address | 84a5cf45 | Upheld for present publishers. **A released one lost the guarantee:** with an outdated route it confirms a mistyped address, which is [the fix's stated cost](bugs/fixed/nat-address-is-never-confirmed.md), and has no test | It fails if the dialed address is ignored |
+| `fillHistory` requires all but 1 MiB of 64 to be used, not more than all | 35075b39 | Upheld: the former condition was the bug, and the caller's assertions are the same | Its caller fails without the share for unread batches; eight passes |
+| `TestDialsWaitOnlyWhileTheProcessIsOverloaded` and `TestOnlyAConnectedPrimaryWithoutAProvenFaultIsOnlySlow` are deleted | 1142fa90 | Upheld: they tested only the deleted code. **No test replaces the first:** `TestWatchlistRecoversFromACut` has a full link, not a full processor, and the goodput of `overload.toml` without the pacing is unmeasured | That successor fails with an unlimited budget |
 
 ## Deleted tests
 

@@ -99,16 +99,16 @@ Three relays on 20 Mbit/s with queues of 200 ms serve 300 subscriptions. Each ce
 
 | | 77964582 | Without the rules | With them |
 |---|---|---|---|
-| Snapshots of 0.2 s, every 1.7 s | 0.21; 0.41 | 1.52; 1.54; 1.44 | 0.37; 0.30 |
+| Snapshots of 0.2 s, every 1.7 s | 0.21; 0.41 | 1.52; 1.54; 1.44 | 0.37; 0.30; 0.31 |
 | Snapshots of 0.3 s, every second | 0.35; 0.75 | 1.95; 0.51 | 0.56 |
-| One CUBIC upload on each link | 0.64; 0.81 | 5.15; 5.06; 3.42 | 1.38; 0.73 |
-| Two BBR uploads on each link | 2.95 | 8.27 | 5.74 |
+| One CUBIC upload on each link | 0.64; 0.81 | 5.15; 5.06; 3.42 | 1.38; 0.73; 1.22 |
+| Two BBR uploads on each link | 2.95; 0.19; 2.0 | 8.27 | 5.74; 3.29; 2.22; 1.09 |
 
 The five relays at 64% drained a burst in 12 and 18 s with the rules, and in 16 and 16 s without. After a cut of 7 s they took 38 and 46 s.
 
 **Tried.** A rise that doubles with each consecutive sample without a queue needs no state about the start. It overshot on every later cycle too, and failed the model's drain for round trips of 30 and 150 ms.
 
-**Costs.** Beside two BBR uploads the relay is still later than at 77964582. A link whose rate falls below that minimum looks like another sender's queue, so the relay then writes without a limit, as 77964582 does.
+**Costs.** Beside two BBR uploads the relay may still be later than at 77964582. The two worse runs began 10 s after a rise of the load, so their minimum may have been that of the lower load; the others began after 15 s. A link whose rate falls below that minimum looks like another sender's queue, so the relay then writes without a limit, as 77964582 does.
 A relay that has had no two uncongested intervals has only the minimum of 0.5 Mbit/s.
 
 ## Not covered

@@ -26,7 +26,7 @@ No run below had a gap or a message out of order.
 
 ## Verdicts on the tests
 
-Each of 13 planted faults failed the test that is meant for it: nine in the relay, and four in the subscriber's core.
+Each of 13 planted faults failed the test that is meant for it: nine in the relay, and four in the subscriber's core. The new tests of internal/stream/relay and subscriber passed eight times under load; a run with the race detector timed out without a result.
 
 | Test | Verdict |
 |---|---|
@@ -34,13 +34,14 @@ Each of 13 planted faults failed the test that is meant for it: nine in the rela
 | `TestUplinkIsCongestedOnlyIfEveryPathIsDelayed` | It can fail. By reading, a stall of the process for 0.95 s within its first 50 ms would fail it too |
 | The uplink's model, the budget's tests and the scenario of a queued join | Seeded or without randomness, on a simulated clock. Those with a planted fault can fail |
 | `TestBackupsLeaveDescriptorsFree`, `redials_do_not_prolong_the_start` | Read only; no objection |
-| `fillHistory` | It now requires all but 1 MiB of 64, in place of more than all. The former was the bug itself, and its caller's assertions are unchanged |
+| `fillHistory` | It now requires all but 1 MiB of 64, in place of more than all. The former was the bug itself, and its caller still fails without the share for unread batches |
 | The crowd's model and the vectors | The new options are off for the existing tests |
 | `TestDialsWaitOnlyWhileTheProcessIsOverloaded`, `TestOnlyAConnectedPrimaryWithoutAProvenFaultIsOnlySlow` | Deleted with their code. `TestWatchlistRecoversFromACut` is named in their place, but has no overloaded process |
 
 ## Leads
 
 - The deleted pacing of dials once gained 30% in `overload.toml`. Its deletion was judged by connections alone, so that goodput needs a run on a quiet machine.
+- Beside two BBR uploads the fixed limit may still add seconds. The [runs](../relay-output-queue.md#the-lowest-limit) of both versions overlap.
 - A busy stream's history may be shorter than the wait for an empty budget, which would turn the open bug's delay into a gap.
 - The equal share of `history_mib` counts idle streams. With thousands of those and a full history, a busy stream's last values have far less than 256 KiB.
 - Not run: a longer round trip or jitter, because the kernel has no `netem`; mixed versions; `history_mib`; and the JavaScript client, whose budget was only compared with Go's by reading.
