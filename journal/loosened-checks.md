@@ -83,6 +83,7 @@ A tester that wrote none of these judged them.
 | `TestPublisherWithAnOutdatedRouteConfirmsNoAddress` names the dialed address | 84a5cf45 | Upheld for present publishers. **A released one lost the guarantee:** with an outdated route it confirms a mistyped address, which is [the fix's stated cost](bugs/fixed/nat-address-is-never-confirmed.md), and has no test | It fails if the dialed address is ignored |
 | `fillHistory` requires all but 1 MiB of 64 to be used, not more than all | 35075b39 | Upheld: the former condition was the bug, and the caller's assertions are the same | Its caller fails without the share for unread batches; eight passes |
 | `TestDialsWaitOnlyWhileTheProcessIsOverloaded` and `TestOnlyAConnectedPrimaryWithoutAProvenFaultIsOnlySlow` are deleted | 1142fa90 | Upheld: they tested only the deleted code. **No test replaces the first:** `TestWatchlistRecoversFromACut` has a full link, not a full processor, and the goodput of `overload.toml` without the pacing is unmeasured | That successor fails with an unlimited budget |
+| `TestRelayKeepsAPeerBetweenBurstsThatBlockItsPublisherLink` waits until the peer has sent each heartbeat | b669fd05 | Upheld: the assertions are the same, and the wait cannot miss a heartbeat, because a counted connection already has its feed. By reading, **it now makes no copy late, so no test guards [the new rule](bugs/fixed/one-late-copy-ends-a-peer.md)** | Six passes under load |
 
 ## Deleted tests
 
