@@ -84,6 +84,15 @@ A tester that wrote none of these judged them.
 | `fillHistory` requires all but 1 MiB of 64 to be used, not more than all | 35075b39 | Upheld: the former condition was the bug, and the caller's assertions are the same | Its caller fails without the share for unread batches; eight passes |
 | `TestDialsWaitOnlyWhileTheProcessIsOverloaded` and `TestOnlyAConnectedPrimaryWithoutAProvenFaultIsOnlySlow` are deleted | 1142fa90 | Upheld: they tested only the deleted code. **No test replaces the first:** `TestWatchlistRecoversFromACut` has a full link, not a full processor, and the goodput of `overload.toml` without the pacing is unmeasured | That successor fails with an unlimited budget |
 | `TestRelayKeepsAPeerBetweenBurstsThatBlockItsPublisherLink` waits until the peer has sent each heartbeat | b669fd05 | Upheld: the assertions are the same, and the wait cannot miss a heartbeat, because a counted connection already has its feed. By reading, **it now makes no copy late, so no test guards [the new rule](bugs/fixed/one-late-copy-ends-a-peer.md)** | Six passes under load |
+| `TestReportsStartRapidSamplesUnlessAllRelaysGetThem` became two tests | 8097bbdf | Upheld: a lone relay needs three reports, not six. Reports of all relays may now start tests, which an account bounds, for both allegations | Read |
+| One report of an outage no longer starts a search | 8097bbdf | **Weaker, by design.** It must now allege 2.5% of the deliveries, which `TestOutageReportOfAMajorSubscriberStartsASearch` still requires. Relays whose few victims report once are [not tested](sequential-search.md#what-is-left) | Read |
+| Failed samples outrank 4 reports at a low budget, not 150 | 8097bbdf | **Weaker.** It requires a rate of 0, not a tenth, but no test still ranks failures above many reports | Read |
+| Periods of loss have three failed samples, not one | 8097bbdf | **Weaker.** The rate is checked after each period, but one failure in 200 samples no longer keeps an audit running. That is 0.5% of loss, for which nothing is promised | Read |
+| The test of large subscribers lost its check that a further report starts no second search | 8097bbdf | Upheld: `TestServedSamplesEndATestAndRaiseTheNextThreshold` bounds the repeats | Read |
+| `TestRelayThatInflatesItsSamplesSpendsOnlyItsOwnRate` sends ten reports | 8097bbdf | Upheld: only the set-up changed, and the rate must still be positive | Read |
+| `idle-tickets-eject-honest-relay` has a tenth of lossy relays, not three tenths | 8097bbdf | Upheld: the bug and its check are the same, and the control keeps three tenths. The former trigger stopped working because of [a regression](bugs/waves-of-skippers-stay.md) | Waves of real droppers showed that |
+| The colluders of `colluders-fake-shared-outage` refuse half of the time | 49c82545 | Upheld: it keeps an open bug visible. **No test requires the former case to pass** | Read |
+| `released-jurors-eject-moved-relay` activates rules 5 first | ae8de1f1 | Upheld for the documented upgrade. Under rules 4 the fault remains, which a test of the state requires | Read |
 
 ## Deleted tests
 

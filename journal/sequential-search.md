@@ -63,5 +63,5 @@ At full scale, on seeds 7301 and 7302, `full.toml` had 287 of 300. The misses we
 ## What is left
 
 - A relay whose few victims file no report is not tested. In `full.toml` one with `hot_streams` had a single report in 1,100 s. Testing every relay takes about 54,000 messages an epoch, a third of the pool.
-- Where 30 of 100 relays seem to skip at once, the sentinel starts a dozen proofs and completes none. The scores completed 5 to 11.
+- [Waves of skippers](bugs/waves-of-skippers-stay.md) in a small network do worse than with the scores, and [false reports delay a first test](bugs/false-reports-delay-first-test.md).
 - Relays with a poor link, a restart or a partition still take about 180,000 messages of `full.toml`.

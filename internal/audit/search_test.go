@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/protocol/rules"
 	"github.com/streamjury/streamjury/internal/stream/subscribercore"
+	"github.com/streamjury/streamjury/internal/testsupport/expectedfailure"
 )
 
 const (
@@ -89,6 +91,20 @@ func TestReportsOfAllRelaysStartOnlyTheTestsThatTheAccountsPay(t *testing.T) {
 	}
 }
 
+func TestDropperGetsATestDuringABurstOfFalseReports(t *testing.T) {
+	s := newReportedSentinel()
+	var dropper *suspect // The last relay, which has as many reports as each of the liars' victims.
+	for index := range 6 * suspicionRelayCount {
+		dropper = s.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, false)
+	}
+	require.Greater(t, s.budget.getFill(), 0.5)
+	var violation error
+	if s.getRate(dropper, freshSampler)+s.getRate(dropper, rapidSampler) == 0 {
+		violation = errors.New("six reports of skips started no test, with over half of the budget unspent")
+	}
+	expectedfailure.Require(t, "false-reports-delay-first-test", violation, "started no test")
+}
+
 func TestReportsOfARestartStartNoRapidSamples(t *testing.T) {
 	s := newReportedSentinel()
 	audited := s.sendReports(1, 150, 200*time.Millisecond, true)
@@ -122,6 +138,18 @@ func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	}
 	require.Zero(t, s.getRate(reported, freshSampler))
 	require.Positive(t, s.getRate(failing, freshSampler))
+}
+
+func TestSmallBudgetPaysNoRapidTestOfAConfirmedLoss(t *testing.T) {
+	s := newReportedSentinel()
+	audited := s.sendReports(1, 3, time.Second, false)
+	s.budget.spendMessages(s.budget.getBalance() - convictionRate)
+	require.Positive(t, s.getRate(audited, rapidSampler))
+	for range 4 {
+		s.addFreshSample(audited, true)
+	}
+	require.Zero(t, s.getRate(audited, rapidSampler))
+	require.Positive(t, s.getRate(audited, freshSampler))
 }
 
 func TestSmallBudgetIsKeptForAProof(t *testing.T) {

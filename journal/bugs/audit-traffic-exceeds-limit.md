@@ -19,3 +19,6 @@ The experiment `serves-nobody-10`, with 240,000 deliveries an epoch, reached 1.0
 
 **Other causes.** [Receipts](receipts-exceed-audit-budget.md) have their own file. By reading, no budget pays for the backlog that a relay sends to a peer or a seat, and without a sentinel the running panels can spend
 1.5 capacities after a total fall in load. No run has exceeded 1% for those alone, so they have no test.
+
+**On an overloaded machine,** at a load average of about 200 on 32 cores, `honest-restarts` reached 1.055% on real processes, and 1.063% with release 77964582, in one run each. Earlier runs had about 0.85%, and virtual time has at most 0.83%.
+The cause was not traced.

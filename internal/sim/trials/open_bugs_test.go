@@ -236,6 +236,9 @@ func TestOpenBugs(t *testing.T) {
 		{"path-fault-droppers-stay", func(config *world.Config) {
 			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyLate, 0.15, scenario.SelectAny, 5), scenario.VariantPeriodic)
 		}, checkEjections, "not ejected within three epochs"},
+		{"waves-of-skippers-stay", func(config *world.Config) {
+			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyAuditAware, 0.12, scenario.SelectAny, 30), scenario.VariantSkip)
+		}, checkEjections, "not ejected within three epochs"},
 		{"confined-loss-escapes-samples", func(config *world.Config) {
 			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyEstablishedOnly, 0.15, scenario.SelectAny, 5), scenario.VariantSkip)
 			config.Scenario.Droppers[0].PeriodS = 900
