@@ -48,8 +48,6 @@ func (s *suspect) addSampleScore(sample *Sample) {
 	case isLongSkip: // A poor link rarely causes one, so two confirm.
 		s.hasConcealedSkip = s.hasConcealedSkip || index == freshSampler
 		failedCount, servedCount = min(1, failedCount)*confirmingScore/2/failureScore, 0
-	case index == rapidSampler && !s.isSteady && !sample.isProgress && sample.skipCount > 0 && sample.delivered.frames == 0:
-		s.addObservations(now, freshSampler, 1, 0, epochLength) // A whole subscription has failed, as in the fresh test.
 	case s.countsBatches(index):
 	case sample.isProgress:
 		return
