@@ -93,6 +93,8 @@ A tester that wrote none of these judged them.
 | `idle-tickets-eject-honest-relay` has a tenth of lossy relays, not three tenths | 8097bbdf | Upheld: the bug and its check are the same, and the control keeps three tenths. The former trigger stopped working because of [a regression](bugs/waves-of-skippers-stay.md) | Waves of real droppers showed that |
 | The colluders of `colluders-fake-shared-outage` refuse half of the time | 49c82545 | Upheld: it keeps an open bug visible. **No test requires the former case to pass** | Read |
 | `released-jurors-eject-moved-relay` activates rules 5 first | ae8de1f1 | Upheld for the documented upgrade. Under rules 4 the fault remains, which a test of the state requires | Read |
+| The tests of wildcards ignore `ErrStaleListing` | b458c823 | Upheld: that event did not exist when they were written. One test requires it, and a new one its absence | Read |
+| The probe of withholding partitions no relay that was assigned in the last epoch | c1bedaa9 | Upheld: the bound is the same, and such a relay may have no subscriber to claim. The run that failed was not repeated | Read |
 
 ## Deleted tests
 

@@ -80,3 +80,14 @@ The core was shared, so the rates of those runs show nothing.
 - While other subscriptions keep the budget empty, a relay that answers pings and withholds a stream holds it for up to a tenth of the retention time. A busy stream's history can be shorter than that.
 - The [search for an absent publisher](bugs/absent-publisher-keeps-dialing.md) never ends.
 - The model's watchlist does not recover at 85%. Its TCP sends a whole backlog as one segment, which blocks the queue; that this is the cause was not shown.
+
+## The deleted pacing under overload
+
+A review asked whether 1142fa90, which deletes the pacing of dials, costs goodput. `scenarios/overload.toml` ran on one core of an idle machine, alternately with that commit and its parent.
+
+| | With the pacing | Without |
+|---|---|---|
+| Goodput at 200 times the base load | 100%, 100%, 75% | 66%, 100%, 100% |
+| End of the backlog, s | 56, 55, 57 | 62, 52, 51 |
+
+Every owed message arrived. Each version had one bad run, so three runs show no difference, and the deletion stays. This core carries most of that load; a slower one was not tried.

@@ -10,6 +10,6 @@
 
 | State | IDs |
 |---|---|
-| Fixed | K2, K21 (for an activation of rules 5), K58, K148, K149, K153 to K155, K168, K177 |
-| Narrowed | K9, K13, K16, K35, K36, K66, K167 |
+| Fixed | K2, K21 (for an activation of rules 5), K34, K46, K58, K148, K149, K153 to K155, K168, K177 |
+| Narrowed | K9, K13, K16, K35, K36, K49, K66, K167 |
 | Judged in [loosened-checks](../loosened-checks.md) | K109 to K152, K172 to K182 |

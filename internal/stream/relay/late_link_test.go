@@ -122,6 +122,12 @@ func TestRelayKeepsAPeerBetweenBurstsThatBlockItsPublisherLink(t *testing.T) {
 	}
 	timely.publishFrames(run.SignPayloads(f.getTime(), "behind the next burst"))
 	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
+
+	stalled := run.SignPayloads(f.getTime(), "the peer has it late")
+	blocked.publishFrames(stalled)
+	f.advanceClock(lateLinkDeadline * 3 / 5)
+	timely.publishFrames(stalled, run.SignPayloads(f.getTime(), "behind a third burst"))
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 5 })
 }
 
 func TestLateFrameOfOneStreamMakesAnotherStreamOfTheLinkFollowAPeer(t *testing.T) {
