@@ -20,7 +20,7 @@ the replacement of a failing one, and the close of a link for a timeout. Evidenc
 | After such an outage, a silent link to a relay that answers again is redialed before a backup is tried | It is in TCP's backoff. A backup costs two dials, and the backlog twice |
 | A search in turn may use half of the capacity, and one dial for each relay | One search always fits, and many leave room for a failover |
 | Redials of a primary beside a live backup take only that half, and a replayed frame costs nothing | Otherwise a primary could empty the budget, and then withhold the client's other streams |
-| A dial in the client's own queue keeps its turn | Its timeouts made [mass joins](bugs/fixed/mass-join-on-full-processors.md) slow |
+| A dial in the client's own queue keeps its turn | Its timeouts made [mass joins](bugs/mass-join-on-full-processors.md) slow |
 | No request waits beyond a tenth of the retention time, and no search beyond its former pace | Other subscriptions cannot starve one until its messages are evicted |
 
 The auditors' `Link` has no budget. A relay can tell a subscriber with an empty budget from an auditor only by leaving a ping unanswered for 5 s, which fails a sample.
